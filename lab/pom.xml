@@ -1,0 +1,14 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>tideline</groupId><artifactId>tideline</artifactId><version>0.1.0</version></parent>
+
+  <artifactId>tideline-lab</artifactId>
+  <description>Simulator, fleet rig, history checker and benchmarks.</description>
+
+  <dependencies>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-cli</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId></dependency>
+  </dependencies>
+</project>
