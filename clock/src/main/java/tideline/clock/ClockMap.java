@@ -1,0 +1,166 @@
+package tideline.clock;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * A set of writes with no holes, named by its heads: the last write of each clock that no later clock accounts for.
+ * That is one entry a writer however often it restarted, and one more for each fork not yet joined.
+ *
+ * <p>Immutable, in ascending order of clock id. Maps are only partially ordered, and comparing them takes the lineage:
+ * see {@link Coverage}.
+ */
+public final class ClockMap {
+    public static final ClockMap EMPTY = new ClockMap(new long[0], new long[0]);
+
+    private final long[] clocks;
+    private final long[] ticks;
+
+    private ClockMap(long[] clocks, long[] ticks) {
+        this.clocks = clocks;
+        this.ticks = ticks;
+    }
+
+    /** Of several tags of one clock, the last counts. */
+    public static ClockMap of(Collection<Tag> heads) {
+        Tag[] sorted = heads.toArray(Tag[]::new);
+        Arrays.sort(sorted);
+        long[] clocks = new long[sorted.length];
+        long[] ticks = new long[sorted.length];
+        int size = 0;
+        for (Tag head : sorted) {
+            size += size > 0 && clocks[size - 1] == head.clock() ? 0 : 1;
+            clocks[size - 1] = head.clock();
+            ticks[size - 1] = head.tick();
+        }
+        return new ClockMap(Arrays.copyOf(clocks, size), Arrays.copyOf(ticks, size));
+    }
+
+    /** This map with a further stretch of log. Whether it follows without a hole is for {@link Coverage#admits}. */
+    public ClockMap advance(Spans spans) {
+        long[] advanced = ticks.clone();
+        List<Tag> newHeads = new ArrayList<>();
+        int at = 0;
+        for (int i = 0; i < spans.size(); i++) {
+            long clock = spans.clock(i);
+            // In a large block nearly every clock is the next one along, so look there before searching.
+            int found = at < clocks.length && clocks[at] == clock
+                    ? at
+                    : Arrays.binarySearch(clocks, at, clocks.length, clock);
+            if (found >= 0) {
+                advanced[found] = Math.max(advanced[found], spans.lastTick(i));
+                at = found + 1;
+            } else {
+                newHeads.add(new Tag(clock, spans.lastTick(i)));
+            }
+        }
+        ClockMap moved = new ClockMap(clocks, advanced);
+        return newHeads.isEmpty() ? moved : moved.with(newHeads, spans.openings());
+    }
+
+    /** The writes that either map holds. */
+    public ClockMap join(ClockMap other, Lineage lineage) {
+        Coverage both = new Coverage(lineage, this);
+        both.add(other);
+        List<Tag> candidates = new ArrayList<>(heads());
+        candidates.addAll(other.heads());
+        return both.headsAmong(candidates);
+    }
+
+    /** The writes that both hold. The lineage must know this map's clocks. */
+    public ClockMap meet(Coverage other) {
+        List<Tag> shared = new ArrayList<>();
+        other.walkBack(this, (_, _, _) -> {}, shared::add);
+        return new Coverage(other.lineage(), of(shared)).headsAmong(shared);
+    }
+
+    /** The part of this map that one writer wrote. */
+    public ClockMap writtenBy(String writer, Lineage lineage) {
+        return of(heads().stream()
+                .filter(head -> writer.equals(lineage.writerOf(head.clock())))
+                .toList());
+    }
+
+    public int size() {
+        return clocks.length;
+    }
+
+    public boolean isEmpty() {
+        return clocks.length == 0;
+    }
+
+    public long clock(int index) {
+        return clocks[index];
+    }
+
+    public long tick(int index) {
+        return ticks[index];
+    }
+
+    /** The last tick of a clock that is a head, or else 0. */
+    public long headTick(long clock) {
+        int index = Arrays.binarySearch(clocks, clock);
+        return index < 0 ? 0 : ticks[index];
+    }
+
+    public List<Tag> heads() {
+        return IntStream.range(0, size())
+                .mapToObj(i -> new Tag(clocks[i], ticks[i]))
+                .toList();
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varLong(size());
+        for (int i = 0; i < size(); i++) {
+            out.fixedLong(clocks[i]).varLong(ticks[i]);
+        }
+    }
+
+    public static ClockMap readFrom(ByteReader in) {
+        return readFrom(in, EMPTY);
+    }
+
+    /** Shares memory with {@code similar} if it has the same clocks, as most checkpoints of one log do. */
+    public static ClockMap readFrom(ByteReader in, ClockMap similar) {
+        long[] clocks = new long[in.count(Long.BYTES + 1)];
+        long[] ticks = new long[clocks.length];
+        for (int i = 0; i < clocks.length; i++) {
+            clocks[i] = in.fixedLong();
+            ticks[i] = in.tick();
+            MalformedException.unless(i == 0 || clocks[i - 1] < clocks[i], "clocks are out of order");
+        }
+        return new ClockMap(Arrays.equals(clocks, similar.clocks) ? similar.clocks : clocks, ticks);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof ClockMap map && Arrays.equals(ticks, map.ticks) && Arrays.equals(clocks, map.clocks);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(ticks);
+    }
+
+    @Override
+    public String toString() {
+        return heads().toString();
+    }
+
+    private ClockMap with(List<Tag> newHeads, List<Clock> openings) {
+        TreeMap<Long, Tag> heads = new TreeMap<>();
+        heads().forEach(head -> heads.put(head.clock(), head));
+        newHeads.forEach(head -> heads.put(head.clock(), head));
+        for (Clock opening : openings) {
+            for (Tag parent : opening.parents()) {
+                // A clock held beyond the tick that its successor names has forked, and stays a head.
+                heads.remove(parent.clock(), parent);
+            }
+        }
+        return of(heads.values());
+    }
+}

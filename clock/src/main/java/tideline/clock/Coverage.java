@@ -1,0 +1,228 @@
+package tideline.clock;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Answers "is this write held?" for a {@link ClockMap}, and grows as more writes are held. For one thread at a time.
+ *
+ * <p>A head implies its ancestors. They are worked out only when asked about, for that writer and to that depth, so a
+ * writer's thousand earlier clocks cost nothing until somebody mentions one.
+ *
+ * <p>The map may be a peer's, with clocks that the lineage does not know. Such a head implies nothing until the
+ * lineage learns of it, so the answers are then a lower bound.
+ */
+public final class Coverage {
+    private final Lineage lineage;
+
+    /** How far each clock is held, as far as has been worked out. */
+    private final LongTable ticks;
+
+    /** How far each clock's successors account for it. */
+    private final LongTable inherited;
+
+    /** Held clocks not yet filed under their writer: new ones, then those that the lineage did not know. */
+    private final List<Long> unfiled = new ArrayList<>();
+
+    private final List<Long> unknown = new ArrayList<>();
+    private int lineageSizeWhenFiled;
+
+    /** For each writer, the held clocks whose parents have not been followed, deepest first. */
+    private final Map<String, PriorityQueue<Long>> unfollowed = new HashMap<>();
+
+    public Coverage(Lineage lineage, ClockMap map) {
+        this(lineage, new LongTable(map.size()), new LongTable(0));
+        add(map);
+    }
+
+    private Coverage(Lineage lineage, LongTable ticks, LongTable inherited) {
+        this.lineage = lineage;
+        this.ticks = ticks;
+        this.inherited = inherited;
+    }
+
+    /** An independent copy, which may be handed to another thread. */
+    public Coverage copy() {
+        Coverage copy = new Coverage(lineage, ticks.copy(), inherited.copy());
+        copy.unfiled.addAll(unfiled);
+        copy.unfiled.addAll(unknown);
+        unfollowed.values().forEach(copy.unfiled::addAll);
+        return copy;
+    }
+
+    public void add(Tag tag) {
+        add(tag.clock(), tag.tick());
+    }
+
+    public void add(ClockMap map) {
+        for (int i = 0; i < map.size(); i++) {
+            add(map.clock(i), map.tick(i));
+        }
+    }
+
+    public void add(Spans spans) {
+        for (int i = 0; i < spans.size(); i++) {
+            add(spans.clock(i), spans.lastTick(i));
+        }
+    }
+
+    /** The last tick held of a clock, or 0. */
+    public long tickOf(long clock) {
+        followDownTo(clock);
+        return ticks.get(clock);
+    }
+
+    public boolean covers(long clock, long tick) {
+        return ticks.get(clock) >= tick || tickOf(clock) >= tick;
+    }
+
+    public boolean covers(Tag tag) {
+        return covers(tag.clock(), tag.tick());
+    }
+
+    public boolean covers(ClockMap map) {
+        return IntStream.range(0, map.size()).allMatch(i -> covers(map.clock(i), map.tick(i)));
+    }
+
+    public boolean covers(Spans spans) {
+        return IntStream.range(0, spans.size()).allMatch(i -> covers(spans.clock(i), spans.lastTick(i)));
+    }
+
+    /** How many of these writes are held. */
+    public long overlap(Spans spans) {
+        long held = 0;
+        for (int i = 0; i < spans.size(); i++) {
+            held += Math.max(0, Math.min(tickOf(spans.clock(i)), spans.lastTick(i)) - spans.firstTick(i) + 1);
+        }
+        return held;
+    }
+
+    /** Whether adding these writes would leave no hole. Some of them may be held already. */
+    public boolean admits(Spans spans) {
+        for (int i = 0; i < spans.size(); i++) {
+            if (!covers(spans.clock(i), spans.firstTick(i) - 1)) {
+                return false;
+            }
+        }
+        return spans.openings().stream()
+                .flatMap(opening -> opening.parents().stream())
+                .allMatch(parent -> {
+                    int index = spans.indexOf(parent.clock());
+                    return covers(parent) || (index >= 0 && spans.lastTick(index) >= parent.tick());
+                });
+    }
+
+    /** How many of a map's writes are not held. For a clock that the lineage lacks, only its own ticks count. */
+    public long countMissing(ClockMap map) {
+        long[] count = {0};
+        walkBack(map, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, _ -> {});
+        return count[0];
+    }
+
+    /** The known clocks of a map of which no write is held, parents before children: what a holder must be told. */
+    public List<Clock> clocksMissing(ClockMap map) {
+        List<Long> missing = new ArrayList<>();
+        walkBack(
+                map,
+                (clock, heldTick, _) -> {
+                    if (heldTick == 0 && lineage.knows(clock)) {
+                        missing.add(clock);
+                    }
+                },
+                _ -> {});
+        return missing.stream()
+                .sorted(Comparator.comparingInt(lineage::ordinalOf))
+                .map(lineage::require)
+                .toList();
+    }
+
+    Lineage lineage() {
+        return lineage;
+    }
+
+    /** Those of the tags, all held, that no held successor accounts for. */
+    ClockMap headsAmong(Collection<Tag> tags) {
+        tags.forEach(tag -> followDownTo(tag.clock()));
+        return ClockMap.of(tags.stream()
+                .filter(tag -> inherited.get(tag.clock()) < tag.tick())
+                .toList());
+    }
+
+    interface Gap {
+        /** The ticks above {@code heldTick}, up to and including {@code lastTick}, are missing. */
+        void accept(long clock, long heldTick, long lastTick);
+    }
+
+    /** Walks from a map's heads towards their ancestors, and stops at each {@code edge} of what is held. */
+    void walkBack(ClockMap map, Gap gap, Consumer<Tag> edge) {
+        LongTable visited = new LongTable(map.size());
+        List<Tag> pending = new ArrayList<>(map.heads());
+        while (!pending.isEmpty()) {
+            Tag last = pending.removeLast();
+            long held = covers(last) ? last.tick() : tickOf(last.clock());
+            // Two branches of a fork can name one ancestor, at different ticks.
+            long from = Math.max(held, visited.raise(last.clock(), last.tick()));
+            if (from < last.tick()) {
+                gap.accept(last.clock(), from, last.tick());
+            }
+            if (held > 0) {
+                edge.accept(new Tag(last.clock(), held));
+            } else if (from == 0 && lineage.find(last.clock()) instanceof Clock clock) {
+                pending.addAll(clock.parents());
+            }
+        }
+    }
+
+    private void add(long clock, long tick) {
+        if (ticks.raise(clock, tick) == 0) {
+            unfiled.add(clock);
+        }
+    }
+
+    /** Follows every held clock that could descend from this one. */
+    private void followDownTo(long clock) {
+        fileByWriter();
+        PriorityQueue<Long> held = unfollowed.get(lineage.writerOf(clock));
+        if (held == null || held.isEmpty() || (held.size() == 1 && held.element() == clock)) {
+            return;
+        }
+        int depth = lineage.depthOf(clock);
+        while (!held.isEmpty() && lineage.depthOf(held.element()) > depth) {
+            for (Tag parent : lineage.require(held.remove()).parents()) {
+                inherited.raise(parent.clock(), parent.tick());
+                if (ticks.raise(parent.clock(), parent.tick()) == 0) {
+                    held.add(parent.clock());
+                }
+            }
+        }
+    }
+
+    private void fileByWriter() {
+        if (!unknown.isEmpty() && lineage.size() != lineageSizeWhenFiled) {
+            unfiled.addAll(unknown);
+            unknown.clear();
+        }
+        if (unfiled.isEmpty()) {
+            return;
+        }
+        lineageSizeWhenFiled = unknown.isEmpty() ? lineage.size() : lineageSizeWhenFiled;
+        Comparator<Long> deepestFirst = Comparator.comparingInt(clock -> -lineage.depthOf(clock));
+        for (Long clock : unfiled) {
+            if (lineage.writerOf(clock) instanceof String writer) {
+                unfollowed
+                        .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, deepestFirst))
+                        .add(clock);
+            } else {
+                unknown.add(clock);
+            }
+        }
+        unfiled.clear();
+    }
+}

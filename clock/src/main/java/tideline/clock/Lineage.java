@@ -1,0 +1,133 @@
+package tideline.clock;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every clock that this replica has heard of, parents before children. Knowing a clock is not holding its writes.
+ *
+ * <p>Thread-safe and append-only. It grows by a clock for each restart anywhere in the fleet, so clocks are packed
+ * into one array of longs: id, writer and depth, then a clock and a tick for each parent.
+ */
+public final class Lineage {
+    private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
+
+    private final LongTable ordinalsFromOne = new LongTable(16);
+    private final List<String> writers = new ArrayList<>();
+    private final Map<String, Integer> writerNumbers = new HashMap<>();
+    private long[] packed = new long[64];
+    private int[] starts = new int[16];
+    private int size;
+
+    /**
+     * Learns a clock, unless it is known already.
+     *
+     * @throws MalformedException if a parent is unknown or another writer's, or the id already names another clock
+     */
+    public synchronized void add(Clock clock) {
+        Clock known = find(clock.id());
+        if (known != null) {
+            MalformedException.unless(known.equals(clock), "two clocks share an id");
+            return;
+        }
+        int depth = 1;
+        for (Tag parent : clock.parents()) {
+            MalformedException.unless(clock.writer().equals(writerOf(parent.clock())), "a clock's parent is unknown");
+            depth = Math.max(depth, depthOf(parent.clock()) + 1);
+        }
+        append(clock, depth);
+    }
+
+    public synchronized boolean knows(long clock) {
+        return ordinalOf(clock) >= 0;
+    }
+
+    public synchronized @Nullable Clock find(long clock) {
+        int ordinal = ordinalOf(clock);
+        return ordinal < 0 ? null : get(ordinal);
+    }
+
+    /** A clock that must be known, as every clock with a write in the log or the store is. */
+    public Clock require(long clock) {
+        Clock known = find(clock);
+        if (known == null) {
+            throw new IllegalStateException("clock %016x is not in the lineage".formatted(clock));
+        }
+        return known;
+    }
+
+    public synchronized @Nullable String writerOf(long clock) {
+        int ordinal = ordinalOf(clock);
+        return ordinal < 0 ? null : writerAt(ordinal);
+    }
+
+    public synchronized int size() {
+        return size;
+    }
+
+    /** The clock that was learnt {@code ordinal}th, counting from 0. */
+    public synchronized Clock get(int ordinal) {
+        int start = starts[ordinal];
+        Tag[] parents = new Tag[(starts[ordinal + 1] - start - 2) / 2];
+        Arrays.setAll(parents, i -> new Tag(packed[start + 2 + 2 * i], packed[start + 3 + 2 * i]));
+        return new Clock(packed[start], writerAt(ordinal), List.of(parents));
+    }
+
+    /** A tag as users see it: {@code writer:clock:tick}. */
+    public String format(Tag tag) {
+        return require(tag.clock()).writer() + ":" + HexFormat.of().toHexDigits(tag.clock()) + ":" + tag.tick();
+    }
+
+    /** The tag that {@link #format} would have printed so, on any replica, or null if the text is no tag. */
+    public static @Nullable Tag parse(String text) {
+        Matcher parts = TAG_TEXT.matcher(text);
+        return parts.matches()
+                ? new Tag(HexFormat.fromHexDigitsToLong(parts.group(1)), Long.parseLong(parts.group(2)))
+                : null;
+    }
+
+    /** Greater than the depth of any ancestor, or 0 if the clock is unknown. */
+    synchronized int depthOf(long clock) {
+        int ordinal = ordinalOf(clock);
+        return ordinal < 0 ? 0 : (int) packed[starts[ordinal] + 1];
+    }
+
+    /** Negative if the clock is unknown. */
+    synchronized int ordinalOf(long clock) {
+        return (int) ordinalsFromOne.get(clock) - 1;
+    }
+
+    private String writerAt(int ordinal) {
+        return writers.get((int) (packed[starts[ordinal] + 1] >>> 32));
+    }
+
+    private void append(Clock clock, int depth) {
+        int at = starts[size];
+        int end = at + 2 + 2 * clock.parents().size();
+        if (end > packed.length) {
+            packed = Arrays.copyOf(packed, end + end / 2);
+        }
+        if (size + 2 > starts.length) {
+            starts = Arrays.copyOf(starts, 2 * starts.length);
+        }
+        long writer = writerNumbers.computeIfAbsent(clock.writer(), name -> {
+            writers.add(name);
+            return writers.size() - 1;
+        });
+        packed[at++] = clock.id();
+        packed[at++] = writer << 32 | depth;
+        for (Tag parent : clock.parents()) {
+            packed[at++] = parent.clock();
+            packed[at++] = parent.tick();
+        }
+        starts[++size] = end;
+        ordinalsFromOne.raise(clock.id(), size);
+    }
+}
