@@ -1,0 +1,15 @@
+package tideline.record;
+
+import java.util.List;
+import tideline.clock.Tag;
+
+/**
+ * A record as readers see it, the same on every replica that holds the same writes.
+ *
+ * @param tag that of the newest write visible in it
+ * @param body in order of name, with no removals
+ * @param conflicts the concurrent values that lost to those in the body, in order of field and then of falling stamp
+ */
+public record Merged(Key key, Tag tag, List<Field> body, List<Conflict> conflicts) {
+    public record Conflict(Field field, Tag tag) {}
+}

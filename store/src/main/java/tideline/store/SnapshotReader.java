@@ -1,0 +1,16 @@
+package tideline.store;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+
+/** Turns the store, as it was at one instant, into a sequence of chunks. For one thread at a time. */
+public interface SnapshotReader extends AutoCloseable {
+    /** The applied map at that instant. */
+    ClockMap map();
+
+    /** The next chunk, compressed, checksummed and about a megabyte at most, or null after the last. May block. */
+    byte @Nullable [] nextChunk();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,66 @@
+package tideline.sync;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's account of itself, for operators.
+ *
+ * @param currentAsOfMillis wall time up to which it holds all that its depots announced, or null if never yet
+ * @param depotCutOff whether a train's depot has peers and can reach none of them
+ * @param unsentWrites this replica's writes that no peer has confirmed
+ * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
+ * @param absent peers that have been linked since the process started, and are not now
+ */
+public record Status(
+        String name,
+        Role role,
+        State state,
+        @Nullable Long currentAsOfMillis,
+        boolean depotCutOff,
+        int clockMapEntries,
+        long unsentWrites,
+        long stampsAheadMillis,
+        boolean diskFull,
+        Received received,
+        Sent sent,
+        LogSize log,
+        List<Link> links,
+        List<Absent> absent) {
+
+    /** Since the process started: deltas begun, snapshots installed, writes newly logged and already held. */
+    public record Received(long deltas, long snapshots, long writes, long duplicates, long bytes) {}
+
+    /** Since the process started. */
+    public record Sent(
+            long deltas, long snapshots, long resumedSnapshots, long brokenLeases, long writes, long bytes) {}
+
+    public record LogSize(long writes, long bytes, long oldestAgeSeconds, int leases) {}
+
+    /**
+     * A link that is up, or a configured peer that has none. The unprefixed figures are for what this replica receives.
+     *
+     * @param peer its name, or its address if it has never answered
+     * @param streaming false for a link between depots that is only standing by
+     * @param verdict the last that the peer gave this replica
+     * @param clockSkewMillis how far the peer's wall clock is ahead of this one
+     */
+    public record Link(
+            String peer,
+            @Nullable Role role,
+            boolean up,
+            boolean streaming,
+            @Nullable State peerState,
+            @Nullable String verdict,
+            long missingWrites,
+            @Nullable Long etaSeconds,
+            @Nullable String peerVerdict,
+            long peerMissingWrites,
+            @Nullable Long peerEtaSeconds,
+            long peerUnsentWrites,
+            long silentMillis,
+            long clockSkewMillis) {}
+
+    /** @param secondsUntilSnapshot until the log no longer covers its gap, at the present retention; 0 if already so */
+    public record Absent(String peer, Role role, long silentSeconds, long secondsUntilSnapshot) {}
+}

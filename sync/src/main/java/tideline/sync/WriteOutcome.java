@@ -1,0 +1,13 @@
+package tideline.sync;
+
+import java.util.List;
+import tideline.clock.Tag;
+
+/** What became of a client's edits, which share one fate. */
+public sealed interface WriteOutcome {
+    /** Durable and readable here. */
+    record Saved(List<Tag> tags) implements WriteOutcome {}
+
+    /** Nothing was saved, and the edits may be sent again. */
+    record DiskFull() implements WriteOutcome {}
+}

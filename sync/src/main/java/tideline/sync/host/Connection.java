@@ -1,0 +1,34 @@
+package tideline.sync.host;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered, two-way stream of frames, which may be cut or fall silent at any byte. Calls in both directions happen on
+ * the {@link Loop}, and the listener is never called from within a call to the connection.
+ */
+public interface Connection {
+    /** Queues one frame, made of the parts in order. They are shared, and nobody changes them. Ignored once closed. */
+    void send(byte[]... parts);
+
+    /** False while so much is queued that a further frame would only wait. */
+    boolean isWritable();
+
+    /** The name that the peer's certificate proves, known by its first frame. Null on a link without TLS. */
+    @Nullable
+    String provenName();
+
+    /** The listener hears nothing more. What is queued is sent if that can be done at once. */
+    void close();
+
+    interface Listener {
+        /** Bytes arrived, framing and TLS included. On a slow link one frame may take many seconds. */
+        void onBytes(int count);
+
+        void onFrame(byte[] frame);
+
+        /** {@link Connection#isWritable} has turned true. */
+        void onWritable();
+
+        void onClosed(String reason);
+    }
+}
