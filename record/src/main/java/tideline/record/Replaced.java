@@ -4,9 +4,9 @@ import java.util.List;
 import tideline.clock.Tag;
 
 /**
- * The values of an earlier write that a {@code keep} write does away with. Its origin looked them up, so that no other
- * replica has to.
+ * The values that a {@code keep} write does away with: those of one clock, up to and including a tag, in some fields.
+ * Its origin looked them up, so that no other replica has to.
  *
- * @param presence whether the earlier write's claim that the record exists goes too
+ * @param presence whether they go in every field, along with any claim that the record exists; no fields are then named
  */
 public record Replaced(Tag tag, List<String> fields, boolean presence) {}

@@ -1,0 +1,93 @@
+package tideline.record.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
+import tideline.record.Write;
+
+/** Makes and reduces strings of entries inside a caller's buffers, for a store that does so millions of times. */
+public final class Entries {
+    private Entries() {}
+
+    /** Appends the entries of one write. */
+    public static void append(Write write, ByteWriter out) {
+        ByteWriter names = new ByteWriter();
+        ByteWriter values = new ByteWriter();
+        boolean setsValue = false;
+        for (Field field : write.fields()) {
+            byte[] json = field.json();
+            if (json != null) {
+                Slice.write(field.name().getBytes(UTF_8), names);
+                Slice.write(json, values);
+                setsValue = true;
+            } else if (write.merge() == Merge.LATEST) {
+                Slice.write(field.name().getBytes(UTF_8), names);
+                Slice.NONE.writeTo(values);
+            }
+        }
+        if (!setsValue && write.op() != Op.DELETE) {
+            Slice.NONE.writeTo(names);
+            Slice.write(new byte[0], values);
+        }
+        int kind = kindOf(write.op(), write.merge());
+        Tag tag = write.tag();
+        if (names.size() > 0 || kind == Version.LATEST_WHOLE) {
+            Version.writeHead(kind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
+            out.raw(names.buffer(), 0, names.size()).raw(values.buffer(), 0, values.size());
+        }
+        appendRemovals(tag.clock(), tag.tick(), write.replaces(), out);
+    }
+
+    /** Appends the shortest string of entries that means the same as the given one. */
+    public static void reduce(byte[] bytes, int offset, int length, ByteWriter out) {
+        List<Version> versions = new ArrayList<>();
+        List<Removal> all = new ArrayList<>();
+        read(bytes, offset, length, versions, all);
+        Removals removals = new Removals(all);
+        for (Version version : Reducer.reduce(versions, removals)) {
+            version.writeTo(out);
+        }
+        for (Removal removal : removals.list()) {
+            removal.writeTo(out);
+        }
+    }
+
+    static void read(byte[] bytes, int offset, int length, List<Version> versions, List<Removal> removals) {
+        ByteReader in = new ByteReader(bytes, offset, length);
+        while (in.remaining() > 0) {
+            int kind = in.oneByte();
+            if (kind == Removal.KIND) {
+                removals.add(Removal.read(bytes, in));
+            } else {
+                versions.add(Version.read(kind, bytes, in));
+            }
+        }
+    }
+
+    static int kindOf(Op op, Merge merge) {
+        if (merge == Merge.KEEP) {
+            return Version.KEEP;
+        }
+        return op == Op.PATCH ? Version.LATEST : Version.LATEST_WHOLE;
+    }
+
+    static void appendRemovals(long clock, long tick, List<Replaced> replaces, ByteWriter out) {
+        for (Replaced replaced : replaces) {
+            Tag last = replaced.tag();
+            if (replaced.presence()) {
+                new Removal(last.clock(), last.tick(), clock, tick, Slice.NONE).writeTo(out);
+            }
+            for (String field : replaced.fields()) {
+                new Removal(last.clock(), last.tick(), clock, tick, Slice.of(field)).writeTo(out);
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package tideline.record.merge;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+import tideline.clock.Coverage;
+import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merged;
+import tideline.record.Merged.Conflict;
+import tideline.record.Write;
+
+/**
+ * What some writes to one record add up to. Merging is commutative, associative and idempotent.
+ *
+ * @param bytes a string of entries, not necessarily reduced, and never changed
+ */
+public record RecordState(byte[] bytes) {
+    public static final RecordState EMPTY = new RecordState(new byte[0]);
+
+    public static RecordState of(Write write) {
+        ByteWriter out = new ByteWriter();
+        Entries.append(write, out);
+        return new RecordState(out.toBytes());
+    }
+
+    static RecordState after(List<Version> survivors, Write write) {
+        ByteWriter out = new ByteWriter(256);
+        Entries.append(write, out);
+        survivors.forEach(version -> version.writeTo(out));
+        return new RecordState(out.toBytes());
+    }
+
+    public RecordState merge(RecordState other) {
+        ByteWriter both =
+                new ByteWriter(bytes.length + other.bytes.length).raw(bytes).raw(other.bytes);
+        ByteWriter out = new ByteWriter(both.size());
+        Entries.reduce(both.buffer(), 0, both.size(), out);
+        return new RecordState(out.toBytes());
+    }
+
+    /** The part that a replica which holds these writes still needs, to know all that this state does. */
+    public RecordState lacking(Coverage held) {
+        List<Version> versions = new ArrayList<>();
+        List<Removal> removals = new ArrayList<>();
+        Entries.read(bytes, 0, bytes.length, versions, removals);
+        versions.removeIf(version -> held.covers(version.clock(), version.tick()));
+        removals.removeIf(removal -> held.covers(removal.removerClock(), removal.removerTick()));
+        ByteWriter out = new ByteWriter();
+        versions.forEach(version -> version.writeTo(out));
+        removals.forEach(removal -> removal.writeTo(out));
+        return new RecordState(out.toBytes());
+    }
+
+    /** Shows the same, and is far smaller for a contended record, but may only be merged with later writes. */
+    public RecordState withoutRemovals() {
+        ByteWriter out = new ByteWriter();
+        survivors().forEach(version -> version.writeTo(out));
+        return new RecordState(out.toBytes());
+    }
+
+    /** The record as readers see it, or null if it does not exist. */
+    public @Nullable Merged visible(Key key) {
+        Tag newest = null;
+        Set<Slice> shown = new HashSet<>();
+        List<Field> body = new ArrayList<>();
+        List<Conflict> conflicts = new ArrayList<>();
+        for (Version version : survivors()) {
+            for (Cell cell : version.cells()) {
+                if (cell.value().isNone()) {
+                    continue;
+                }
+                newest = newest == null ? version.tag() : newest;
+                if (cell.name().isNone()) {
+                    continue;
+                }
+                Field field = new Field(cell.name().text(), cell.value().content());
+                if (shown.add(cell.name())) {
+                    body.add(field);
+                } else {
+                    conflicts.add(new Conflict(field, version.tag()));
+                }
+            }
+        }
+        body.sort(Comparator.comparing(Field::name));
+        conflicts.sort(Comparator.comparing(conflict -> conflict.field().name()));
+        return newest == null ? null : new Merged(key, newest, body, conflicts);
+    }
+
+    public boolean isEmpty() {
+        return bytes.length == 0;
+    }
+
+    /** What is left of each write, highest stamp first. */
+    List<Version> survivors() {
+        List<Version> versions = new ArrayList<>();
+        List<Removal> removals = new ArrayList<>();
+        Entries.read(bytes, 0, bytes.length, versions, removals);
+        if (!removals.isEmpty()) {
+            // A contended record has thousands of removals and few values. Sorting them all would dominate a read.
+            long[] clocks = versions.stream().mapToLong(Version::clock).sorted().toArray();
+            removals.removeIf(removal -> Arrays.binarySearch(clocks, removal.clock()) < 0);
+        }
+        return Reducer.reduce(versions, new Removals(removals));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof RecordState state && Arrays.equals(bytes, state.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+}

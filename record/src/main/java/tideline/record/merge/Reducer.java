@@ -1,0 +1,104 @@
+package tideline.record.merge;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The merge rules themselves. Walks a record's versions from the highest stamp down, and keeps each value unless
+ *
+ * <ul>
+ *   <li>a newer {@code latest} write hides it,
+ *   <li>its own clock has set that field again, or
+ *   <li>a removal reaches it.
+ * </ul>
+ *
+ * Whatever does away with a value stays, or gives way to something that would also have done so. Any part of a record's
+ * entries can therefore be reduced alone, in any order and any number of times.
+ */
+final class Reducer {
+    private final Removals removals;
+    private final Set<Slice> hidden = new HashSet<>();
+    private final Set<Slot> overwritten = new HashSet<>();
+
+    /** A shortcut for readings, which mostly hide one another whole. */
+    private @Nullable Slice lastHiddenNames;
+
+    private record Slot(long clock, Slice field) implements Comparable<Slot> {
+        /** Keeps a hash table fast among names that were chosen to collide. */
+        @Override
+        public int compareTo(Slot other) {
+            return clock != other.clock ? Long.compare(clock, other.clock) : field.compareTo(other.field);
+        }
+    }
+
+    private Reducer(Removals removals) {
+        this.removals = removals;
+    }
+
+    /** What is left of the versions, highest stamp first. Sorts the list that it is given. */
+    static List<Version> reduce(List<Version> versions, Removals removals) {
+        versions.sort(null);
+        Reducer reducer = new Reducer(removals);
+        List<Version> left = new ArrayList<>();
+        for (int i = 0; i < versions.size(); i++) {
+            Version version = versions.get(i);
+            if ((i > 0 && version.compareTo(versions.get(i - 1)) == 0) || reducer.isPlainlyGone(version)) {
+                continue;
+            }
+            Version rest = reducer.restOf(version, i < versions.size() - 1);
+            if (version.kind() == Version.LATEST_WHOLE) {
+                left.add(rest);
+                break;
+            }
+            if (rest.names().size() > 0) {
+                left.add(rest);
+            }
+        }
+        return left;
+    }
+
+    private boolean isPlainlyGone(Version version) {
+        return (version.kind() != Version.LATEST_WHOLE && version.names().equals(lastHiddenNames))
+                || (version.kind() == Version.KEEP && removals.reach(version, Slice.NONE));
+    }
+
+    private Version restOf(Version version, boolean hasOlder) {
+        List<Cell> cells = version.cells();
+        List<Cell> rest = new ArrayList<>(cells.size());
+        boolean changed = false;
+        for (Cell cell : cells) {
+            if (hidden.contains(cell.name())) {
+                changed = true;
+            } else if (cell.value().isNone() || !isReplaced(version, cell.name())) {
+                rest.add(cell);
+            } else {
+                changed = true;
+                if (version.kind() == Version.LATEST) {
+                    rest.add(new Cell(cell.name(), Slice.NONE));
+                }
+            }
+        }
+        if (hasOlder) {
+            standOverOlder(version, rest);
+        }
+        return changed ? version.with(rest) : version;
+    }
+
+    private boolean isReplaced(Version version, Slice field) {
+        return (!overwritten.isEmpty() && overwritten.contains(new Slot(version.clock(), field)))
+                || removals.reach(version, Slice.NONE)
+                || removals.reach(version, field);
+    }
+
+    private void standOverOlder(Version version, List<Cell> cells) {
+        if (version.kind() == Version.KEEP) {
+            cells.forEach(cell -> overwritten.add(new Slot(version.clock(), cell.name())));
+        } else {
+            cells.forEach(cell -> hidden.add(cell.name()));
+            lastHiddenNames = version.names();
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package tideline.record.merge;
+
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+
+/**
+ * Says that a clock's values are gone, up to and including a tick. A record needs at most one for each clock and
+ * field. It outlives those values, because a replica that still holds them may one day catch up by snapshot, and
+ * carries the remover's tag so that a snapshot can tell who has not heard of it.
+ *
+ * <pre>kind (1) | clock (8) | tick | remover's clock (8) | remover's tick | field</pre>
+ *
+ * Sorts by clock and field, with the one that reaches furthest first.
+ *
+ * @param field none for every field, and the claim that the record exists
+ */
+record Removal(long clock, long tick, long removerClock, long removerTick, Slice field) implements Comparable<Removal> {
+    static final int KIND = 3;
+
+    static Removal read(byte[] bytes, ByteReader in) {
+        return new Removal(in.fixedLong(), in.varLong(), in.fixedLong(), in.varLong(), Slice.read(bytes, in));
+    }
+
+    void writeTo(ByteWriter out) {
+        out.oneByte(KIND).fixedLong(clock).varLong(tick).fixedLong(removerClock).varLong(removerTick);
+        field.writeTo(out);
+    }
+
+    @Override
+    public int compareTo(Removal other) {
+        if (clock != other.clock) {
+            return Long.compare(clock, other.clock);
+        }
+        int byField = field.compareTo(other.field);
+        if (byField != 0 || tick != other.tick) {
+            return byField != 0 ? byField : Long.compare(other.tick, tick);
+        }
+        return removerClock != other.removerClock
+                ? Long.compare(removerClock, other.removerClock)
+                : Long.compare(removerTick, other.removerTick);
+    }
+}

@@ -1,0 +1,80 @@
+package tideline.record.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+
+/**
+ * A field's name or value, where it lies in an entry: a varint of the length plus one, then the bytes. A lone zero is
+ * {@link #NONE}.
+ */
+record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
+    /** As a value, a removed one. As a name, the record itself. */
+    static final Slice NONE = new Slice(new byte[1], 0, 1);
+
+    static Slice read(byte[] bytes, ByteReader in) {
+        int from = in.position();
+        in.skip(Math.max(0, (int) in.upTo(in.remaining()) - 1));
+        return new Slice(bytes, from, in.position());
+    }
+
+    static void write(byte[] content, ByteWriter out) {
+        out.varLong(content.length + 1L).raw(content);
+    }
+
+    static Slice of(String text) {
+        ByteWriter out = new ByteWriter(text.length() + 10);
+        write(text.getBytes(UTF_8), out);
+        return new Slice(out.buffer(), 0, out.size());
+    }
+
+    boolean isNone() {
+        return bytes[from] == 0;
+    }
+
+    byte[] content() {
+        return Arrays.copyOfRange(bytes, contentFrom(), to);
+    }
+
+    String text() {
+        return new String(bytes, contentFrom(), to - contentFrom(), UTF_8);
+    }
+
+    int size() {
+        return to - from;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.raw(bytes, from, to - from);
+    }
+
+    /** {@link #NONE} comes first. */
+    @Override
+    public int compareTo(Slice other) {
+        return Arrays.compareUnsigned(bytes, from, to, other.bytes, other.from, other.to);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Slice slice && Arrays.equals(bytes, from, to, slice.bytes, slice.from, slice.to);
+    }
+
+    @Override
+    public int hashCode() {
+        int hash = 0;
+        for (int i = from; i < to; i++) {
+            hash = 31 * hash + bytes[i];
+        }
+        return hash;
+    }
+
+    private int contentFrom() {
+        int at = from;
+        while (bytes[at] < 0) {
+            at++;
+        }
+        return at + 1;
+    }
+}

@@ -1,0 +1,82 @@
+package tideline.record.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.Tag;
+
+/**
+ * What is left of the fields that one write set. Sorts highest stamp first.
+ *
+ * <pre>kind (1) | stamp (8) | clock (8) | tick | size of names | size of values | names | values</pre>
+ *
+ * Names lie together so that two writes to the same fields are recognised by one comparison.
+ */
+record Version(int kind, long stamp, long clock, long tick, Slice names, Slice values) implements Comparable<Version> {
+    static final int KEEP = 0;
+
+    /** Hides everything older in its fields. */
+    static final int LATEST = 1;
+
+    /** A {@code latest} put or delete, which hides everything older in the record. */
+    static final int LATEST_WHOLE = 2;
+
+    static Version read(int kind, byte[] bytes, ByteReader in) {
+        long stamp = in.fixedLong();
+        long clock = in.fixedLong();
+        long tick = in.varLong();
+        int namesSize = (int) in.varLong();
+        int valuesSize = (int) in.varLong();
+        int names = in.skip(namesSize);
+        int values = in.skip(valuesSize);
+        return new Version(
+                kind, stamp, clock, tick, new Slice(bytes, names, values), new Slice(bytes, values, in.position()));
+    }
+
+    static void writeHead(int kind, long stamp, long clock, long tick, int namesSize, int valuesSize, ByteWriter out) {
+        out.oneByte(kind).fixedLong(stamp).fixedLong(clock).varLong(tick);
+        out.varLong(namesSize).varLong(valuesSize);
+    }
+
+    void writeTo(ByteWriter out) {
+        writeHead(kind, stamp, clock, tick, names.size(), values.size(), out);
+        names.writeTo(out);
+        values.writeTo(out);
+    }
+
+    List<Cell> cells() {
+        ByteReader nameReader = new ByteReader(names.bytes(), names.from(), names.size());
+        ByteReader valueReader = new ByteReader(values.bytes(), values.from(), values.size());
+        List<Cell> cells = new ArrayList<>();
+        while (nameReader.remaining() > 0) {
+            cells.add(new Cell(Slice.read(names.bytes(), nameReader), Slice.read(values.bytes(), valueReader)));
+        }
+        return cells;
+    }
+
+    Version with(List<Cell> cells) {
+        ByteWriter out = new ByteWriter(names.size() + values.size());
+        for (Cell cell : cells) {
+            cell.name().writeTo(out);
+        }
+        int split = out.size();
+        for (Cell cell : cells) {
+            cell.value().writeTo(out);
+        }
+        byte[] bytes = out.buffer();
+        return new Version(kind, stamp, clock, tick, new Slice(bytes, 0, split), new Slice(bytes, split, out.size()));
+    }
+
+    Tag tag() {
+        return new Tag(clock, tick);
+    }
+
+    @Override
+    public int compareTo(Version other) {
+        if (stamp != other.stamp) {
+            return Long.compare(other.stamp, stamp);
+        }
+        return clock != other.clock ? Long.compare(other.clock, clock) : Long.compare(other.tick, tick);
+    }
+}
