@@ -1,0 +1,146 @@
+package tideline.client;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import tideline.client.TidelineException.NoAnswer;
+import tideline.client.TidelineException.Refused;
+
+/**
+ * The writes that one replica takes in, its own and its peers', in its log's order. When the connection breaks, the
+ * feed dials again and goes on from the last event that it gave out, so none is skipped or repeated. To outlive your
+ * own restart, store {@link #cursor()} with your work. One thread reads, and any may close.
+ */
+public final class ChangeFeed implements AutoCloseable {
+    private static final Duration REDIAL_PAUSE = Duration.ofMillis(250);
+
+    public sealed interface Event {}
+
+    /** A write, as it was made. The record may show something else, if a concurrent write outranks it. */
+    public record Change(
+            Edit.Op op,
+            String collection,
+            String id,
+            @Nullable Json body,
+            Tag tag) implements Event {}
+
+    /** Some writes are not in the log (it was cut, or a snapshot came instead): read the records again. */
+    public record Reset(String reason) implements Event {}
+
+    private record Message(String kind, String data) {}
+
+    private final Http http;
+    private volatile Lines lines;
+    private volatile boolean closed;
+    private @Nullable String cursor;
+
+    private ChangeFeed(Http http, @Nullable String cursor) {
+        this.http = http;
+        this.cursor = cursor;
+        this.lines = dial();
+    }
+
+    static ChangeFeed open(Http http, @Nullable String cursor) {
+        var feed = new ChangeFeed(http, cursor);
+        if (cursor == null) {
+            // The opening message fixes "now". Without it, a cut before the first change would lose writes.
+            feed.readMessage();
+        }
+        return feed;
+    }
+
+    /** Waits for the next event. Empty once the feed is closed or the thread interrupted. */
+    public Optional<Event> next() {
+        while (isOpen()) {
+            Optional<Message> message = readOrRedial();
+            Optional<Event> event = message.flatMap(ChangeFeed::decode);
+            if (event.isPresent()) {
+                return event;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The place just after the last event. It means something to this replica only. */
+    public @Nullable String cursor() {
+        return cursor;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        lines.close();
+    }
+
+    private boolean isOpen() {
+        return !closed && !Thread.currentThread().isInterrupted();
+    }
+
+    private Optional<Message> readOrRedial() {
+        Optional<Message> message;
+        try {
+            message = readMessage();
+        } catch (NoAnswer _) {
+            message = Optional.empty();
+        }
+        if (message.isEmpty()) {
+            redial();
+        }
+        return message;
+    }
+
+    private void redial() {
+        lines.close();
+        while (isOpen()) {
+            LockSupport.parkNanos(REDIAL_PAUSE.toNanos());
+            try {
+                lines = dial();
+                break;
+            } catch (NoAnswer _) {
+                // Still down.
+            } catch (Refused refused) {
+                if (!refused.isTemporary()) {
+                    throw refused;
+                }
+            }
+        }
+        if (closed) {
+            lines.close();
+        }
+    }
+
+    private Lines dial() {
+        return http.stream(Target.of("changes"), Wait.NONE, cursor);
+    }
+
+    /** Reads one server-sent event. The cursor moves only once all of it has arrived. */
+    private Optional<Message> readMessage() {
+        String id = null;
+        String kind = "";
+        var data = new StringBuilder();
+        for (Optional<String> next = lines.next(); next.isPresent(); next = lines.next()) {
+            String line = next.get();
+            String value = line.substring(line.indexOf(':') + 1).stripLeading();
+            if (line.startsWith("id:")) {
+                id = value;
+            } else if (line.startsWith("event:")) {
+                kind = value;
+            } else if (line.startsWith("data:")) {
+                data.append(value);
+            } else if (line.isEmpty() && id != null) {
+                cursor = id;
+                return Optional.of(new Message(kind, data.toString()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<Event> decode(Message message) {
+        return switch (message.kind()) {
+            case "change" -> Optional.of(Json.read(message.data(), Change.class));
+            case "reset" -> Optional.of(Json.read(message.data(), Reset.class));
+            default -> Optional.empty();
+        };
+    }
+}

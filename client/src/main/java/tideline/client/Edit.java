@@ -1,0 +1,60 @@
+package tideline.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write to be made, in the shape of a batch line. Start from {@link #put}, {@link #patch} or {@link #delete}.
+ *
+ * @param resolves the conflicting values that this write settles
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Edit(
+        Op op, String collection, String id, @Nullable Json body, Merge merge, List<Tag> resolves) {
+    public enum Op {
+        @JsonProperty("put")
+        PUT,
+        @JsonProperty("patch")
+        PATCH,
+        @JsonProperty("delete")
+        DELETE
+    }
+
+    /** What becomes of a value that another replica wrote to the same field meanwhile. */
+    public enum Merge {
+        /** Both survive, one of them as a conflict. */
+        @JsonProperty("keep")
+        KEEP,
+        /** The newer one hides the older for good. */
+        @JsonProperty("latest")
+        LATEST
+    }
+
+    public Edit {
+        resolves = List.copyOf(resolves);
+    }
+
+    /** Sets the body's fields and removes all others. */
+    public static Edit put(String collection, String id, Object body) {
+        return new Edit(Op.PUT, collection, id, Json.of(body), Merge.KEEP, List.of());
+    }
+
+    /** Sets the given fields, and removes those given as null. */
+    public static Edit patch(String collection, String id, Object fields) {
+        return new Edit(Op.PATCH, collection, id, Json.of(fields), Merge.KEEP, List.of());
+    }
+
+    public static Edit delete(String collection, String id) {
+        return new Edit(Op.DELETE, collection, id, null, Merge.KEEP, List.of());
+    }
+
+    public Edit merging(Merge merge) {
+        return new Edit(op, collection, id, body, merge, resolves);
+    }
+
+    public Edit resolving(List<Tag> conflicts) {
+        return new Edit(op, collection, id, body, merge, conflicts);
+    }
+}

@@ -1,0 +1,138 @@
+package tideline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonRawValue;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Any JSON value, held as one line of text with its numbers spelled as they came. A tree of doubles or decimals would
+ * turn {@code 1.10} or {@code -0.0} into something else on the way through an export and an import. Text or objects
+ * that do not fit give an {@link IllegalArgumentException}.
+ */
+@JsonDeserialize(using = Json.Reader.class)
+public final class Json {
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNumberLength(Integer.MAX_VALUE)
+                            .maxNameLength(Integer.MAX_VALUE)
+                            .build())
+                    .build())
+            // Writes merge field by field, so a record may hold fields that the class reading it does not know.
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .findAndAddModules()
+            .build();
+
+    private final String text;
+
+    private Json(String text) {
+        this.text = text;
+    }
+
+    public static Json parse(String text) {
+        return read(text, Json.class);
+    }
+
+    /** The JSON form of a record, bean, map, list or scalar. */
+    public static Json of(@Nullable Object value) {
+        return value instanceof Json json ? json : new Json(unchecked(() -> MAPPER.writeValueAsString(value)));
+    }
+
+    public <T> T as(Class<T> type) {
+        return type == Json.class ? type.cast(this) : read(text, type);
+    }
+
+    /** The same value over several lines, for people. */
+    public String indented() {
+        return unchecked(() -> {
+            try (JsonParser parser = MAPPER.createParser(text)) {
+                parser.nextToken();
+                return copyValue(parser, MAPPER.writerWithDefaultPrettyPrinter());
+            }
+        });
+    }
+
+    @JsonValue
+    @JsonRawValue
+    @Override
+    public String toString() {
+        return text;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Json json && text.equals(json.text);
+    }
+
+    @Override
+    public int hashCode() {
+        return text.hashCode();
+    }
+
+    static <T> T read(String text, Class<T> type) {
+        return unchecked(() -> MAPPER.readerFor(type)
+                .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValue(text));
+    }
+
+    private interface Conversion<T> {
+        T run() throws IOException;
+    }
+
+    private static <T> T unchecked(Conversion<T> conversion) {
+        try {
+            return conversion.run();
+        } catch (IOException e) {
+            String reason = e instanceof JacksonException jackson ? jackson.getOriginalMessage() : e.toString();
+            throw new IllegalArgumentException("unusable JSON: " + reason, e);
+        }
+    }
+
+    private static String copyValue(JsonParser parser, ObjectWriter style) throws IOException {
+        var copy = new ByteArrayOutputStream();
+        try (JsonGenerator generator = style.createGenerator(copy)) {
+            do {
+                if (parser.currentToken().isNumeric()) {
+                    generator.writeNumber(parser.getText());
+                } else {
+                    generator.copyCurrentEvent(parser);
+                }
+            } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
+        }
+        return copy.toString(UTF_8);
+    }
+
+    static final class Reader extends JsonDeserializer<Json> {
+        @Override
+        public Json deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            return new Json(copyValue(parser, MAPPER.writer()));
+        }
+
+        @Override
+        public Json getNullValue(DeserializationContext context) {
+            return new Json("null");
+        }
+
+        @Override
+        public @Nullable Json getAbsentValue(DeserializationContext context) {
+            return null;
+        }
+    }
+}

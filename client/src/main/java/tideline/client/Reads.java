@@ -1,0 +1,72 @@
+package tideline.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.client.Stored.Conflict;
+import tideline.client.TidelineException.Refused;
+
+/** The reading calls, each made under the same wait. */
+record Reads(Http http, Wait condition) {
+    private static final int PAGE_RECORDS = 1000;
+
+    /** A record on the wire, where the collection is left out if the path has named it. */
+    private record Shown(
+            @Nullable String collection, String id, Json body, Tag tag, Map<String, List<Conflict>> conflicts) {
+        <T> Stored<T> in(String asked, Class<T> type) {
+            return new Stored<>(asked, id, body.as(type), tag, conflicts);
+        }
+
+        Stored<Json> untyped() {
+            return in(Objects.requireNonNull(collection), Json.class);
+        }
+    }
+
+    private record Page(List<Shown> records, @Nullable String next) {}
+
+    <T> Optional<Stored<T>> get(String collection, String id, Class<T> type) {
+        try {
+            return Optional.of(
+                    read(Target.of("records", collection, id), Shown.class).in(collection, type));
+        } catch (Refused refused) {
+            if (refused.status() == 404) {
+                return Optional.empty();
+            }
+            throw refused;
+        }
+    }
+
+    <T> Stream<Stored<T>> scan(String collection, Range range, Class<T> type) {
+        Target target = Target.of("records", collection).with("prefix", range.prefix());
+        return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, type));
+    }
+
+    Stream<Stored<Json>> conflicts() {
+        return pages(Target.of("conflicts"), null, Long.MAX_VALUE).map(Shown::untyped);
+    }
+
+    Stream<Stored<Json>> export() {
+        Lines lines = http.stream(Target.of("export"), condition, null);
+        return Stream.generate(lines::next)
+                .takeWhile(Optional::isPresent)
+                .map(line -> Json.read(line.orElseThrow(), Shown.class).untyped())
+                .onClose(lines::close);
+    }
+
+    <T> T read(Target target, Class<T> type) {
+        return Json.read(http.get(target, condition), type);
+    }
+
+    private Stream<Shown> pages(Target target, @Nullable String after, long limit) {
+        Target sized = target.with("limit", Math.min(limit, PAGE_RECORDS));
+        return Stream.iterate(
+                        Optional.of(read(sized.with("after", after), Page.class)),
+                        Optional::isPresent,
+                        page -> page.map(Page::next).map(next -> read(sized.with("after", next), Page.class)))
+                .flatMap(page -> page.orElseThrow().records().stream())
+                .limit(limit);
+    }
+}

@@ -1,0 +1,55 @@
+package tideline.client;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One collection, read and written as {@code T}. Writes here merge by {@code keep}; for other rules and for batches,
+ * pass {@link Edit}s to {@link Tideline#write}.
+ */
+public final class Records<T> {
+    private final Tideline replica;
+    private final Reads reads;
+    private final String collection;
+    private final Class<T> type;
+
+    Records(Tideline replica, Reads reads, String collection, Class<T> type) {
+        this.replica = replica;
+        this.reads = reads;
+        this.collection = collection;
+        this.type = type;
+    }
+
+    public Optional<Stored<T>> get(String id) {
+        return reads.get(collection, id, type);
+    }
+
+    /** Fetches pages as the stream is read. Each page is of one instant; the whole scan is not. */
+    public Stream<Stored<T>> scan(Range range) {
+        return reads.scan(collection, range, type);
+    }
+
+    public Tag put(String id, T body) {
+        return replica.write(Edit.put(collection, id, Json.of(body)));
+    }
+
+    public Tag patch(String id, Map<String, ?> fields) {
+        return replica.write(Edit.patch(collection, id, fields));
+    }
+
+    public Tag delete(String id) {
+        return replica.write(Edit.delete(collection, id));
+    }
+
+    /**
+     * Sets a field and settles the conflicts that {@code seen} shows on it. Another replica's value that has arrived
+     * since, and lost, stays a conflict.
+     */
+    public Tag resolve(Stored<T> seen, String field, @Nullable Object value) {
+        Edit choice = Edit.patch(collection, seen.id(), Collections.singletonMap(field, value));
+        return replica.write(choice.resolving(seen.conflictTags(field)));
+    }
+}

@@ -1,0 +1,16 @@
+package tideline.client;
+
+import java.util.List;
+
+/**
+ * Writes that are durable on the replica that took them.
+ *
+ * @param tags one for each edit, in order
+ * @param onPeer whether a second replica was waited for and has them too
+ */
+public record Saved(List<Tag> tags, boolean onPeer) {
+    /** A replica that shows this write shows the whole batch. */
+    public Tag last() {
+        return tags.getLast();
+    }
+}

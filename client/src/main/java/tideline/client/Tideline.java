@@ -1,0 +1,104 @@
+package tideline.client;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one replica. Thread-safe; every call blocks, and fails with a {@link TidelineException}.
+ *
+ * {@snippet :
+ * Tag logged = train.records("defects", Defect.class).put("D1", new Defect("crack", 4));
+ * depot.after(logged, Duration.ofSeconds(10)).records("defects", Defect.class).get("D1");
+ * }
+ */
+public final class Tideline implements AutoCloseable {
+    /** The same on replicas that hold the same data. */
+    public record Digest(String digest, long records) {}
+
+    private record Tags(List<Tag> tags) {}
+
+    private final Http http;
+    private final Reads reads;
+
+    private Tideline(Http http, Wait beforeReads) {
+        this.http = http;
+        this.reads = new Reads(http, beforeReads);
+    }
+
+    public static Tideline connect(Endpoint endpoint) {
+        return new Tideline(new Http(endpoint), Wait.NONE);
+    }
+
+    /**
+     * A view whose reads wait until this replica shows a write, wherever it was made. A replica always shows its own
+     * writes, so this is for carrying on at another one. Views share their client's connections, and its closing.
+     */
+    public Tideline after(Tag write, Duration timeout) {
+        return new Tideline(http, new Wait(write.text(), timeout));
+    }
+
+    /** A view whose reads wait until this replica has caught up with its peers. */
+    public Tideline whenCurrent(Duration timeout) {
+        return new Tideline(http, new Wait("current", timeout));
+    }
+
+    /** A collection whose records Jackson maps to {@code type}. {@link Json} takes any record. */
+    public <T> Records<T> records(String collection, Class<T> type) {
+        return new Records<>(this, reads, collection, type);
+    }
+
+    public Tag write(Edit edit) {
+        return write(List.of(edit)).last();
+    }
+
+    /** Saves up to 10,000 edits and 16 MiB, in order, all or nothing. */
+    public Saved write(List<Edit> batch) {
+        return save(batch, Wait.NONE);
+    }
+
+    /** As {@link #write(List)}, then waits for a peer to have the batch. It is saved whether or not one does. */
+    public Saved writeThrough(List<Edit> batch, Duration timeout) {
+        return save(batch, new Wait("peer", timeout));
+    }
+
+    /** The records that have conflicts, in all collections. */
+    public Stream<Stored<Json>> conflicts() {
+        return reads.conflicts();
+    }
+
+    /** Every record as of one instant. Close the stream. One that is cut short throws, rather than ending. */
+    public Stream<Stored<Json>> export() {
+        return reads.export();
+    }
+
+    /** The writes that this replica shows after {@code cursor}, or from now on if that is null. */
+    public ChangeFeed changes(@Nullable String cursor) {
+        return ChangeFeed.open(http, cursor);
+    }
+
+    public Digest digest() {
+        return reads.read(Target.of("digest"), Digest.class);
+    }
+
+    /** The replica's state, links and progress, as {@code /openapi.json} describes them. */
+    public JsonNode status() {
+        return Json.read(http.get(Target.of("status"), Wait.NONE), JsonNode.class);
+    }
+
+    @Override
+    public void close() {
+        http.close();
+    }
+
+    private Saved save(List<Edit> batch, Wait wait) {
+        String lines = batch.stream().map(edit -> Json.of(edit).toString()).collect(joining("\n", "", "\n"));
+        var answer = http.post(Target.of("batch"), wait, lines);
+        List<Tag> tags = Json.read(answer.body(), Tags.class).tags();
+        return new Saved(tags, wait.condition() != null && answer.statusCode() == 200);
+    }
+}

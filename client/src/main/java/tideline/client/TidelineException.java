@@ -1,0 +1,43 @@
+package tideline.client;
+
+/** A call that did not succeed. The two kinds differ in what a retry risks. */
+public abstract sealed class TidelineException extends RuntimeException {
+
+    private TidelineException(String message) {
+        super(message);
+    }
+
+    /** The replica answered with an error. Unless the status is 500, nothing was written. */
+    public static final class Refused extends TidelineException {
+
+        private final int status;
+
+        Refused(int status, String detail) {
+            super(detail);
+            this.status = status;
+        }
+
+        public int status() {
+            return status;
+        }
+
+        /** The same call may succeed later: a wait timed out, the replica is restoring, or its disk is full. */
+        public boolean isTemporary() {
+            return status == 503 || status == 507;
+        }
+    }
+
+    /** No whole answer came. A write may or may not have been saved, and sending it again makes a second write. */
+    public static final class NoAnswer extends TidelineException {
+
+        NoAnswer(Endpoint endpoint, Throwable cause) {
+            super("no answer from " + endpoint + ": " + describe(cause));
+            initCause(cause);
+        }
+
+        // The JDK's HTTP client leaves the message empty when a connection is refused.
+        private static String describe(Throwable cause) {
+            return cause.getMessage() != null ? cause.getMessage() : "could not connect";
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package tideline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Gives prepared answers in order, for the failures that a real replica will not make on request. */
+final class ScriptedReplica implements AutoCloseable {
+    record Request(String target, @Nullable String lastEventId, String body) {}
+
+    private record Answer(int status, String body, boolean cutShort) {}
+
+    final List<Request> requests = new CopyOnWriteArrayList<>();
+    final Tideline client;
+
+    private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+    private final HttpServer server;
+
+    ScriptedReplica() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
+        server.start();
+        client = Tideline.connect(Endpoint.at("127.0.0.1:" + server.getAddress().getPort()));
+    }
+
+    void answers(int status, String body) {
+        answers.add(new Answer(status, body, false));
+    }
+
+    void diesAfterSending(String body) {
+        answers.add(new Answer(200, body, true));
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        requests.add(new Request(
+                exchange.getRequestURI().toString(),
+                exchange.getRequestHeaders().getFirst("Last-Event-ID"),
+                new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+        Answer answer = answers.remove();
+        exchange.sendResponseHeaders(answer.status(), 0);
+        exchange.getResponseBody().write(answer.body().getBytes(UTF_8));
+        exchange.getResponseBody().flush();
+        if (answer.cutShort()) {
+            throw new IOException("dropping the connection before the last chunk");
+        }
+        exchange.close();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        server.stop(0);
+    }
+}

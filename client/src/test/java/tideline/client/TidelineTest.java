@@ -1,0 +1,141 @@
+package tideline.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tideline.client.ChangeFeed.Change;
+import tideline.client.ChangeFeed.Reset;
+import tideline.client.ScriptedReplica.Request;
+import tideline.client.TidelineException.NoAnswer;
+import tideline.client.TidelineException.Refused;
+
+@Timeout(30)
+class TidelineTest {
+    record Defect(String kind, int severity) {}
+
+    @AutoClose
+    private final ScriptedReplica replica;
+
+    private final Records<Defect> defects;
+
+    TidelineTest() throws IOException {
+        replica = new ScriptedReplica();
+        defects = replica.client.records("defects", Defect.class);
+    }
+
+    @Test
+    void numbersKeepTheirSpellingAndTextStaysOnOneLine() {
+        String numbers = "[1.10,-0.0,1e400,123456789012345678901234567890]";
+        assertEquals(
+                "{\"n\":" + numbers + "}",
+                Json.parse("{\n \"n\": " + numbers + "\n}").toString());
+    }
+
+    @Test
+    void halfASurrogatePairSurvivesAsAnEscape() {
+        String text = "[\"\\uD800x\",\"\\uDC00\",\"\uD83D\uDE86\"]";
+        assertEquals(text, Json.parse(text).toString());
+    }
+
+    @Test
+    void aRestoringReplicaIsNotMistakenForAMissingRecord() {
+        replica.answers(404, "{}");
+        replica.answers(503, "{\"detail\":\"still restoring\"}");
+
+        assertEquals(Optional.empty(), defects.get("D1"));
+        Refused refused = assertThrows(Refused.class, () -> defects.get("D1"));
+        assertEquals("still restoring", refused.getMessage());
+        assertTrue(refused.isTemporary());
+    }
+
+    @Test
+    void resolvingNamesTheConflictsThatWereSeenOnThatField() {
+        replica.answers(200, """
+                {"id":"../a b","body":{"severity":2,"crew":7},"tag":"a:1:2","conflicts":{
+                  "severity":[{"value":5,"tag":"b:2:9"}],"crew":[{"value":8,"tag":"c:3:1"}]}}""");
+        replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
+
+        Stored<Defect> seen = defects.get("../a b").orElseThrow();
+        assertEquals(new Tag("a:1:3"), defects.resolve(seen, "severity", 5));
+
+        assertEquals(
+                "/v1/records/defects/%2E%2E%2Fa%20b",
+                replica.requests.getFirst().target());
+        assertEquals("""
+                {"op":"patch","collection":"defects","id":"../a b","body":{"severity":5},\
+                "merge":"keep","resolves":["b:2:9"]}
+                """, replica.requests.getLast().body());
+    }
+
+    @Test
+    void aWriteThatNoPeerConfirmedIsSavedAllTheSame() {
+        replica.answers(202, "{\"tags\":[\"a:1:1\"]}");
+
+        Saved saved = replica.client.writeThrough(List.of(Edit.delete("defects", "D1")), Duration.ofSeconds(1));
+
+        assertEquals(new Tag("a:1:1"), saved.last());
+        assertFalse(saved.onPeer());
+    }
+
+    @Test
+    void aScanFollowsPagesAndFetchesNoMoreThanItNeeds() {
+        replica.answers(200, "{\"records\":[" + record("D1") + "],\"next\":\"D1\"}");
+        replica.answers(200, "{\"records\":[" + record("D2") + "],\"next\":\"D2\"}");
+
+        assertEquals(
+                List.of("D1", "D2"),
+                defects.scan(Range.ALL.atMost(2)).map(Stored::id).toList());
+        assertEquals(
+                List.of("/v1/records/defects?limit=2", "/v1/records/defects?limit=2&after=D1"),
+                replica.requests.stream().map(Request::target).toList());
+    }
+
+    @Test
+    void anExportThatIsCutShortFailsInsteadOfEnding() {
+        replica.diesAfterSending((record("D1") + "\n").repeat(200));
+
+        assertThrows(NoAnswer.class, () -> replica.client.export().forEach(_ -> {}));
+    }
+
+    @Test
+    void theFeedResumesAfterTheLastWholeEvent() {
+        replica.answers(200, "id: 0\nevent: ready\ndata: {}\n\n: alive\n\n" + change(1) + "id: 2\nevent: change\n");
+        replica.answers(503, "{}");
+        replica.answers(200, change(2) + "id: 9\nevent: reset\ndata: {\"reason\":\"cut\"}\n\n");
+
+        try (ChangeFeed feed = replica.client.changes(null)) {
+            assertEquals("0", feed.cursor());
+            assertEquals(Optional.of(deletion(1)), feed.next());
+            assertEquals(Optional.of(deletion(2)), feed.next());
+            assertEquals(Optional.of(new Reset("cut")), feed.next());
+            assertEquals("9", feed.cursor());
+        }
+        assertEquals("1", replica.requests.getLast().lastEventId());
+    }
+
+    private static String record(String id) {
+        return "{\"collection\":\"defects\",\"id\":\"" + id + "\",\"body\":{},\"tag\":\"a:1:1\",\"conflicts\":{}}";
+    }
+
+    private static String change(int tick) {
+        return """
+                id: %d
+                event: change
+                data: {"op":"delete","collection":"defects","id":"D1","tag":"a:1:%d"}
+
+                """.formatted(tick, tick);
+    }
+
+    private static Change deletion(int tick) {
+        return new Change(Edit.Op.DELETE, "defects", "D1", null, new Tag("a:1:" + tick));
+    }
+}
