@@ -1,0 +1,150 @@
+package tideline.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The requests of one connection, answered in order on one virtual thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
+final class Conversation implements Runnable {
+    static final long BUSY = Long.MAX_VALUE;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
+    private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
+    private static final Duration LINGER = Duration.ofSeconds(10);
+
+    private final Channel channel;
+    private final Wire wire;
+    private final Handler handler;
+    private final BodyBudget budget;
+    private volatile long idleSinceNanos = System.nanoTime();
+
+    Conversation(Channel channel, Handler handler, BodyBudget budget) {
+        this.channel = channel;
+        this.wire = new Wire(channel);
+        this.handler = handler;
+        this.budget = budget;
+    }
+
+    /** When it last finished an answer, or {@link #BUSY}. */
+    long idleSinceNanos() {
+        return idleSinceNanos;
+    }
+
+    @Override
+    public void run() {
+        try {
+            boolean more = true;
+            while (more) {
+                more = serveNext();
+            }
+        } catch (IOException | Problem e) {
+            LOG.debug("dropped {}: {}", channel.remoteAddress(), e.toString());
+        } finally {
+            hangUp();
+        }
+    }
+
+    /** Closes once what was written has gone out, or the client has had long enough to read it. */
+    void hangUp() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        if (channel.isOpen()) {
+            Runnable close = channel::close;
+            var timer = channel.eventLoop().schedule(close, LINGER.toMillis(), TimeUnit.MILLISECONDS);
+            channel.closeFuture().addListener(_ -> timer.cancel(false));
+        }
+    }
+
+    private boolean serveNext() throws IOException {
+        Wire.Part part = awaitHead();
+        if (part instanceof Wire.Head(var head)) {
+            return serve(head);
+        }
+        if (part instanceof Wire.Malformed(var cause)) {
+            Response response = handler.explain(unreadable(cause)).header("Connection", "close");
+            write(response, new ResponseStream(wire, response, false));
+        }
+        return false;
+    }
+
+    private Wire.@Nullable Part awaitHead() throws IOException {
+        boolean lastChance = false;
+        while (System.nanoTime() - idleSinceNanos < IDLE_TIMEOUT.toNanos()) {
+            Wire.Part part = wire.take(HEAD_TIMEOUT);
+            if (part != null || lastChance) {
+                return part;
+            }
+            lastChance = wire.isMidRequest();
+        }
+        return null;
+    }
+
+    private boolean serve(HttpRequest head) throws IOException {
+        idleSinceNanos = BUSY;
+        var request = new Request(head, wire, budget);
+        Response response;
+        try (request) {
+            response = handler.handle(request);
+        } catch (RuntimeException e) {
+            response = explain(head, e);
+        }
+        boolean keepOpen = answer(head, response, request.leavesConnectionUsable());
+        idleSinceNanos = System.nanoTime();
+        request.skipRest();
+        return keepOpen;
+    }
+
+    private boolean answer(HttpRequest head, Response response, boolean usable) throws IOException {
+        boolean modern = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        if (!usable || !modern) {
+            response.header("Connection", usable ? "keep-alive" : "close");
+        }
+        var out = new ResponseStream(wire, response, modern);
+        try {
+            if (head.method().equals(HttpMethod.HEAD)) {
+                out.finish();
+            } else {
+                write(response, out);
+            }
+        } catch (RuntimeException e) {
+            Response explanation = explain(head, e);
+            return !out.hasStarted() && answer(head, explanation, usable);
+        }
+        return !response.headers().contains(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, true);
+    }
+
+    private static void write(Response response, ResponseStream out) throws IOException {
+        response.body().writeTo(out);
+        out.finish();
+    }
+
+    private Response explain(HttpRequest head, RuntimeException failure) {
+        if (failure instanceof Problem problem) {
+            return handler.explain(problem);
+        }
+        LOG.error("failed to answer {} {}", head.method(), Problem.quote(head.uri()), failure);
+        return handler.explain(new Problem(500, "The replica failed, and its log says why. Try another replica."));
+    }
+
+    private static Problem unreadable(Throwable cause) {
+        return switch (cause) {
+            case TooLongHttpLineException _ -> new Problem(414, "The request line is over 16 KiB. Shorten it.");
+            case TooLongHttpHeaderException _ -> new Problem(431, "The headers are over 16 KiB. Send fewer.");
+            default -> Problem.badRequest("This is not a well-formed HTTP/1.1 request.");
+        };
+    }
+}

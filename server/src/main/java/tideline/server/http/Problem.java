@@ -1,0 +1,56 @@
+package tideline.server.http;
+
+import java.util.Map;
+
+/** Why a request was not served, in words that tell the client what to do about it. */
+public final class Problem extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private static final int MAX_QUOTED_CHARS = 80;
+
+    private final int status;
+    private final String detail;
+    private final transient Map<String, String> headers;
+
+    public Problem(int status, String detail) {
+        this(status, detail, Map.of());
+    }
+
+    public Problem(int status, String detail, Map<String, String> headers) {
+        super(detail, null, false, false);
+        this.status = status;
+        this.detail = detail;
+        this.headers = headers;
+    }
+
+    public static Problem badRequest(String detail) {
+        return new Problem(400, detail);
+    }
+
+    public static Problem tooLarge(String detail) {
+        return new Problem(413, detail);
+    }
+
+    public static Problem unavailable(String detail) {
+        return new Problem(503, detail, Map.of("Retry-After", "1"));
+    }
+
+    /** Some of the client's own input, cut short enough to be shown in a detail. */
+    public static String quote(String input) {
+        if (input.codePointCount(0, input.length()) <= MAX_QUOTED_CHARS) {
+            return "'" + input + "'";
+        }
+        return "'" + input.substring(0, input.offsetByCodePoints(0, MAX_QUOTED_CHARS)) + "...'";
+    }
+
+    public int status() {
+        return status;
+    }
+
+    public String detail() {
+        return detail;
+    }
+
+    public Map<String, String> headers() {
+        return headers;
+    }
+}

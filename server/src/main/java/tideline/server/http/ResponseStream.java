@@ -1,0 +1,84 @@
+package tideline.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** Sends one response: a short one whole and with its length, a long or flushed one in chunks. */
+@SuppressWarnings("ThreadPriorityCheck") // the yield is for fairness, not for correctness
+final class ResponseStream extends OutputStream {
+    private static final int CHUNK_BYTES = 32 * 1024;
+
+    private final Wire wire;
+    private final Response response;
+    private final boolean chunked;
+    private ByteBuf pending = Unpooled.buffer();
+    private boolean started;
+
+    /** @param chunked false for an HTTP/1.0 client, to which the end of the connection marks the end of a long body */
+    ResponseStream(Wire wire, Response response, boolean chunked) {
+        this.wire = wire;
+        this.response = response;
+        this.chunked = chunked;
+    }
+
+    boolean hasStarted() {
+        return started;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        pending.writeBytes(bytes, offset, length);
+        if (pending.readableBytes() >= CHUNK_BYTES) {
+            flush();
+            // Virtual threads are not pre-empted, and an export to a fast reader would never block.
+            Thread.yield();
+        }
+    }
+
+    @Override
+    public void flush() throws IOException {
+        if (!started) {
+            started = true;
+            if (chunked) {
+                response.headers().set("Transfer-Encoding", HttpHeaderValues.CHUNKED);
+            } else {
+                response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            }
+            wire.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status(), response.headers()));
+        }
+        ByteBuf chunk = pending;
+        pending = Unpooled.buffer();
+        wire.send(new DefaultHttpContent(chunk));
+    }
+
+    /** Ends the response. One that failed half-way is never finished, so that the client can tell. */
+    void finish() throws IOException {
+        if (started) {
+            wire.send(new DefaultLastHttpContent(pending));
+        } else {
+            response.headers().setInt("Content-Length", pending.readableBytes());
+            wire.send(new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1, status(), pending, response.headers(), EmptyHttpHeaders.INSTANCE));
+        }
+    }
+
+    private HttpResponseStatus status() {
+        return HttpResponseStatus.valueOf(response.status());
+    }
+}

@@ -1,0 +1,140 @@
+package tideline.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking view of one HTTP channel. Netty's thread fills a short queue and stops reading when it is full; the
+ * connection's virtual thread takes from it, and waits when the client is slow to read.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
+final class Wire extends ChannelInboundHandlerAdapter {
+    sealed interface Part {}
+
+    record Head(HttpRequest request) implements Part {}
+
+    record Content(byte[] bytes, boolean last) implements Part {}
+
+    record Malformed(Throwable cause) implements Part {}
+
+    record End() implements Part {}
+
+    private static final int MAX_LINE_BYTES = 16 * 1024;
+    private static final int MAX_CHUNK_BYTES = 64 * 1024;
+    private static final int MAX_QUEUED_PARTS = 4;
+    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
+
+    private final Channel channel;
+    private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
+    private volatile boolean midRequest;
+
+    Wire(Channel channel) {
+        this.channel = channel;
+        channel.pipeline().addLast(new Decoder(), new HttpResponseEncoder(), this);
+    }
+
+    /** The next part, or null if none came in time. */
+    @Nullable
+    Part take(Duration timeout) throws InterruptedIOException {
+        try {
+            Part part = parts.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            if (parts.isEmpty() && !channel.config().isAutoRead()) {
+                channel.eventLoop().execute(this::readIfThereIsRoom);
+            }
+            return part;
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException();
+        }
+    }
+
+    /** Whether some of a request has come, but not all. */
+    boolean isMidRequest() {
+        return midRequest;
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    void send(Object message) throws IOException {
+        ChannelFuture sent = channel.writeAndFlush(message);
+        if (!channel.isWritable() && !(sent.awaitUninterruptibly(SEND_TIMEOUT.toMillis()) && sent.isSuccess())) {
+            throw new IOException("the client has gone, or stopped reading");
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (((HttpObject) message).decoderResult().isFailure()) {
+            parts.add(new Malformed(((HttpObject) message).decoderResult().cause()));
+        } else if (message instanceof HttpRequest request) {
+            parts.add(new Head(request));
+        } else if (message instanceof HttpContent content) {
+            midRequest = !(content instanceof LastHttpContent);
+            parts.add(new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent));
+        }
+        ReferenceCountUtil.release(message);
+        if (parts.size() >= MAX_QUEUED_PARTS) {
+            channel.config().setAutoRead(false);
+            // The taker may have emptied the queue before it could see that reading had stopped.
+            readIfThereIsRoom();
+        }
+    }
+
+    private void readIfThereIsRoom() {
+        channel.config().setAutoRead(parts.size() < MAX_QUEUED_PARTS);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            parts.add(new End());
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        parts.add(new End());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+    }
+
+    private final class Decoder extends HttpRequestDecoder {
+        Decoder() {
+            super(new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_LINE_BYTES)
+                    .setMaxHeaderSize(MAX_LINE_BYTES)
+                    .setMaxChunkSize(MAX_CHUNK_BYTES));
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) throws Exception {
+            midRequest = true;
+            super.decode(context, bytes, out);
+        }
+    }
+}
