@@ -1,0 +1,140 @@
+package tideline.server;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A replica's folder, locked against other processes for as long as this is open.
+ *
+ * <pre>
+ * replica.properties   the folder's format version, and the name of the replica that owns it
+ * lock                 empty; the operating system frees the lock when its holder dies
+ * runs                 where in the log each recent start began, for the change feed
+ * log/  store/
+ * </pre>
+ */
+public final class DataFolder implements Closeable {
+    private static final String FORMAT = "1";
+    private static final String IDENTITY = "replica.properties";
+
+    /** POSIX drops a process's lock when any of its handles on the file closes, so a second must never be opened. */
+    private static final Set<Path> HELD_BY_THIS_PROCESS = ConcurrentHashMap.newKeySet();
+
+    private final Path path;
+    private final FileChannel lock;
+
+    private DataFolder(Path path) throws IOException, StartupException {
+        this.path = path;
+        if (!HELD_BY_THIS_PROCESS.add(path)) {
+            throw inUse();
+        }
+        try {
+            this.lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+        } catch (IOException e) {
+            HELD_BY_THIS_PROCESS.remove(path);
+            throw e;
+        }
+    }
+
+    /** Opens the folder of the replica with this name, and sets it up if it is new. */
+    public static DataFolder open(Path path, String name) throws StartupException {
+        try {
+            var folder = new DataFolder(Files.createDirectories(path).toRealPath());
+            try {
+                folder.claim(name);
+                return folder;
+            } catch (IOException | StartupException e) {
+                folder.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new StartupException("cannot use " + path + " as the data folder: " + e, e);
+        }
+    }
+
+    /** The name of the replica that a folder belongs to. */
+    public static String ownerOf(Path path) throws IOException, StartupException {
+        Path file = path.resolve(IDENTITY);
+        if (!Files.exists(file)) {
+            throw new StartupException(path + " has no " + IDENTITY + ", so it is not a replica's data folder");
+        }
+        var identity = new Properties();
+        identity.load(new StringReader(
+                Files.readString(file, StandardCharsets.ISO_8859_1).replace('\\', '/')));
+        String format = identity.getProperty("format", "none");
+        if (!format.equals(FORMAT)) {
+            throw new StartupException("the data folder " + path + " has the unknown format version " + format
+                    + "; this release reads version " + FORMAT + ", so run the release that wrote it");
+        }
+        return identity.getProperty("name", "");
+    }
+
+    public Path log() {
+        return path.resolve("log");
+    }
+
+    public Path store() {
+        return path.resolve("store");
+    }
+
+    Path runs() {
+        return path.resolve("runs");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+        HELD_BY_THIS_PROCESS.remove(path);
+    }
+
+    private void claim(String name) throws IOException, StartupException {
+        if (lock.tryLock() == null) {
+            throw inUse();
+        }
+        if (!Files.exists(path.resolve(IDENTITY)) && !Files.exists(log()) && !Files.exists(store())) {
+            writeIdentity(name);
+        }
+        String owner = ownerOf(path);
+        if (!owner.equals(name)) {
+            throw new StartupException("the data folder " + path + " belongs to the replica named " + owner + ", not "
+                    + name + "; check --name and --data");
+        }
+        Files.createDirectories(log());
+        Files.createDirectories(store());
+        // Nothing in the log is durable until the folders above it are.
+        force(path);
+    }
+
+    private void writeIdentity(String name) throws IOException {
+        Path draft = path.resolve(IDENTITY + ".draft");
+        Files.writeString(draft, "format=" + FORMAT + "\nname=" + name + "\n");
+        force(draft);
+        Files.move(draft, path.resolve(IDENTITY), StandardCopyOption.ATOMIC_MOVE);
+        for (Path folder = path; folder != null && Files.isWritable(folder); folder = folder.getParent()) {
+            force(folder);
+        }
+    }
+
+    private static void force(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private StartupException inUse() {
+        return new StartupException("the data folder " + path + " is in use by another process; stop that one first");
+    }
+}

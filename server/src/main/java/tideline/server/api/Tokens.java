@@ -1,0 +1,86 @@
+package tideline.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tideline.server.http.Problem;
+
+/** Who may do what. Secrets are looked up by their hash, so that the time a refusal takes says nothing about them. */
+public final class Tokens {
+    /** Each includes those before it. */
+    public enum Access {
+        PUBLIC,
+        READ,
+        WRITE,
+        ADMIN
+    }
+
+    /** Lets everybody do everything. */
+    public static final Tokens NONE_NEEDED = new Tokens(Map.of(), Access.ADMIN);
+
+    private static final Pattern LINE = Pattern.compile("(read|write|admin)\\s+([!-~]{16,512})");
+    private static final String BEARER = "Bearer ";
+
+    private final Map<String, Access> byHash;
+    private final Access anonymous;
+
+    private Tokens(Map<String, Access> byHash, Access anonymous) {
+        this.byHash = byHash;
+        this.anonymous = anonymous;
+    }
+
+    /** Reads lines such as {@code write SECRET}. Blank lines and those that start with '#' are skipped. */
+    public static Tokens read(Path file) throws IOException {
+        Map<String, Access> byHash = new HashMap<>();
+        List<String> lines = Files.readAllLines(file);
+        for (int i = 0; i < lines.size(); i++) {
+            String line = lines.get(i).strip();
+            Matcher entry = LINE.matcher(line);
+            if (entry.matches()) {
+                byHash.put(hash(entry.group(2)), Access.valueOf(entry.group(1).toUpperCase(Locale.ROOT)));
+            } else if (!line.isEmpty() && !line.startsWith("#")) {
+                throw new IOException("line " + (i + 1) + " of " + file
+                        + " should be read, write or admin, and then a secret of at least 16 characters");
+            }
+        }
+        return new Tokens(byHash, Access.PUBLIC);
+    }
+
+    void require(Access needed, @Nullable String authorization) {
+        if (anonymous.compareTo(needed) >= 0) {
+            return;
+        }
+        Access granted = authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? byHash.get(hash(authorization.substring(BEARER.length()).strip()))
+                : null;
+        if (granted == null) {
+            throw new Problem(
+                    401,
+                    "Send a valid token, as 'Authorization: Bearer TOKEN'.",
+                    Map.of("WWW-Authenticate", "Bearer realm=\"tideline\""));
+        }
+        if (granted.compareTo(needed) < 0) {
+            throw new Problem(403, "Use a token with " + needed.name().toLowerCase(Locale.ROOT) + " access for this.");
+        }
+    }
+
+    private static String hash(String secret) {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

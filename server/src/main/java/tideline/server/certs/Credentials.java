@@ -1,0 +1,127 @@
+package tideline.server.certs;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+
+/** What a replica's certificate folder held at one moment: who it is, whom it trusts, and who is revoked. */
+public final class Credentials {
+    private static final String TLS_1_3 = "TLSv1.3";
+
+    private final X509Certificate certificate;
+    private final List<X509CRL> revocations;
+    private final SslContext accepting;
+    private final SslContext dialling;
+    private final SslContext https;
+
+    /** The files whose change calls for a new reading. */
+    public static List<Path> files(Path dir) {
+        return List.of(
+                dir.resolve(Pem.AUTHORITY),
+                dir.resolve(Pem.CERTIFICATE),
+                dir.resolve(Pem.KEY),
+                dir.resolve(Pem.REVOKED));
+    }
+
+    /** Reads the folder, and refuses files that do not belong together, as in the middle of a rotation. */
+    public Credentials(Path dir, String name) throws IOException, GeneralSecurityException {
+        List<X509Certificate> authorities = Pem.readCertificates(dir.resolve(Pem.AUTHORITY));
+        certificate = Pem.readCertificates(dir.resolve(Pem.CERTIFICATE)).getFirst();
+        revocations = Pem.readRevocations(dir.resolve(Pem.REVOKED));
+        PrivateKey key =
+                Pem.readKey(dir.resolve(Pem.KEY), certificate.getPublicKey().getAlgorithm());
+        if (!nameIn(certificate).equals(name)) {
+            throw new CertificateException("the certificate names " + nameIn(certificate) + ", not " + name);
+        }
+        requireMatch(key, certificate);
+        for (X509CRL list : revocations) {
+            requireSigned(list, authorities);
+        }
+        accepting = build(SslContextBuilder.forServer(key, certificate)
+                .trustManager(authorities)
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols(TLS_1_3));
+        // A peer's address may be a proxy or a NAT, so its certificate is held against its name instead.
+        dialling = build(SslContextBuilder.forClient()
+                .keyManager(key, certificate)
+                .trustManager(authorities)
+                .endpointIdentificationAlgorithm(null)
+                .protocols(TLS_1_3));
+        https = build(SslContextBuilder.forServer(key, certificate).protocols(TLS_1_3, "TLSv1.2"));
+    }
+
+    public SslContext accepting() {
+        return accepting;
+    }
+
+    public SslContext dialling() {
+        return dialling;
+    }
+
+    public SslContext https() {
+        return https;
+    }
+
+    public Instant expiry() {
+        return certificate.getNotAfter().toInstant();
+    }
+
+    public boolean isRevoked(X509Certificate peer) {
+        return revocations.stream().anyMatch(list -> list.isRevoked(peer));
+    }
+
+    /** The replica that a certificate stands for: its subject's common name. */
+    public static String nameIn(X509Certificate certificate) throws CertificateException {
+        String subject = certificate.getSubjectX500Principal().getName();
+        try {
+            return new LdapName(subject)
+                    .getRdns().stream()
+                            .filter(part -> part.getType().equals("CN"))
+                            .map(part -> part.getValue().toString())
+                            .findFirst()
+                            .orElseThrow(() -> new CertificateException(subject + " has no common name"));
+        } catch (InvalidNameException e) {
+            throw new CertificateException(subject + " is not a legal subject", e);
+        }
+    }
+
+    private static SslContext build(SslContextBuilder builder) throws IOException {
+        return builder.sslProvider(SslProvider.JDK).sessionCacheSize(256).build();
+    }
+
+    private static void requireMatch(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        var signature = Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+        signature.initSign(key);
+        byte[] proof = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (!signature.verify(proof)) {
+            throw new CertificateException(Pem.KEY + " is not the key of " + Pem.CERTIFICATE);
+        }
+    }
+
+    private static void requireSigned(X509CRL list, List<X509Certificate> authorities) throws GeneralSecurityException {
+        var failure = new CertificateException(Pem.REVOKED + " is not signed by an authority in " + Pem.AUTHORITY);
+        for (X509Certificate authority : authorities) {
+            try {
+                list.verify(authority.getPublicKey());
+                return;
+            } catch (GeneralSecurityException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        throw failure;
+    }
+}

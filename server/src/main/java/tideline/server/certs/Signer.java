@@ -1,0 +1,97 @@
+package tideline.server.certs;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** The X.509 structures that an authority signs. Only issuing needs this class; a replica never loads it. */
+record Signer(X500Name name, PublicKey publicKey, PrivateKey key) {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** A train's wall clock may be well behind that of the machine which issues its certificate. */
+    private static final Duration BACKDATING = Duration.ofDays(30);
+
+    static KeyPair newKeys() throws GeneralSecurityException {
+        var generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+        return generator.generateKeyPair();
+    }
+
+    X509CertificateHolder certifyItself(Duration validity) throws IOException, GeneralSecurityException {
+        return draft(name, publicKey, validity)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
+                .build(signature());
+    }
+
+    /** The hosts matter only to HTTPS clients. Links go by the common name, whatever address was dialled. */
+    X509CertificateHolder certify(String replica, PublicKey replicaKey, List<String> hosts, Duration validity)
+            throws IOException, GeneralSecurityException {
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        GeneralName[] addresses = hosts.stream()
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        return draft(new X500Name("CN=" + replica), replicaKey, validity)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(addresses))
+                .build(signature());
+    }
+
+    byte[] revocationList(Collection<BigInteger> serials) throws IOException, GeneralSecurityException {
+        Date now = Date.from(Instant.now());
+        var list = new X509v2CRLBuilder(name, now);
+        serials.forEach(serial -> list.addCRLEntry(serial, now, CRLReason.keyCompromise));
+        return list.build(signature()).getEncoded();
+    }
+
+    private X509v3CertificateBuilder draft(X500Name subject, PublicKey subjectKey, Duration validity)
+            throws IOException, GeneralSecurityException {
+        Instant now = Instant.now();
+        Date from = Date.from(now.minus(BACKDATING));
+        Date until = Date.from(now.plus(validity));
+        var ids = new JcaX509ExtensionUtils();
+        return new JcaX509v3CertificateBuilder(name, new BigInteger(127, RANDOM), from, until, subject, subjectKey)
+                .addExtension(Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(subjectKey))
+                .addExtension(Extension.authorityKeyIdentifier, false, ids.createAuthorityKeyIdentifier(publicKey));
+    }
+
+    private ContentSigner signature() throws GeneralSecurityException {
+        try {
+            return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException("the authority's key cannot sign", e);
+        }
+    }
+}
