@@ -1,0 +1,72 @@
+package tideline.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.security.GeneralSecurityException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+import tideline.cli.serve.CertsCommand;
+import tideline.server.StartupException;
+
+/** The {@code tideline} command. It exits with 0 on success, 1 on failure, and 2 if it was called wrongly. */
+@Command(
+        name = "tideline",
+        description = "A replicated database whose copies keep taking writes while they are cut off.",
+        subcommands = {CertsCommand.class},
+        footerHeading = "%nIn a source tree also:%n",
+        footer = {
+            "  demo       Runs a small fleet through tunnels, and checks that it converges.",
+            "  bench      Measures catch-up, storms and local writes.",
+            "  rig        Breaks a fleet of real processes, and checks the promises.",
+            "  simulate   Runs the protocol on virtual time, network and disk."
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(Main::misused)
+                .setExecutionExceptionHandler(Main::failed);
+    }
+
+    private static int misused(ParameterException misuse, String[] args) {
+        CommandLine command = misuse.getCommandLine();
+        command.getErr().println("tideline: " + misuse.getMessage());
+        UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+        command.getErr().println("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    /** What the user can mend gets one line. Anything else is a bug, and keeps its stack trace. */
+    private static int failed(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        String message = switch (failure) {
+            case FileSystemException _ -> failure.toString();
+            case IOException _,
+                    UncheckedIOException _,
+                    GeneralSecurityException _,
+                    StartupException _,
+                    IllegalArgumentException _ ->
+                Objects.requireNonNullElseGet(failure.getMessage(), failure::toString);
+            default -> throw failure;
+        };
+        command.getErr().println("tideline: " + message);
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}
