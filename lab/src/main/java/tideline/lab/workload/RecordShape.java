@@ -1,0 +1,18 @@
+package tideline.lab.workload;
+
+/** What the records look like. Each variant departs from the railway workload in one way, to expose any tuning to it. */
+public enum RecordShape {
+    RAILWAY,
+    /** Ids are random UUIDs, so a writer's walk along the track has no locality. */
+    UUID_IDS,
+    /** A reading is one field, which holds objects and arrays. */
+    NESTED,
+    /** A reading's values are doubles at full precision. */
+    FLOATS,
+    /** Every reading carries a remark of 8 to 30 words. */
+    FREE_TEXT,
+    /** Every reading carries a report of 100 KB. */
+    LARGE_BODIES,
+    /** Readings merge by {@code keep} too. */
+    ALL_KEEP
+}
