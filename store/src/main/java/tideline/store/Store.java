@@ -1,0 +1,58 @@
+package tideline.store;
+
+import java.util.List;
+import tideline.clock.ClockMap;
+import tideline.clock.Spans;
+import tideline.clock.Tag;
+import tideline.record.DiskFullException;
+import tideline.record.Edit;
+import tideline.record.Write;
+import tideline.record.block.Block;
+
+/**
+ * The merged state of the writes applied so far. The log is its write-ahead log: after a crash it holds at least what
+ * {@link #flushed} said, and is given the rest again before anything reads it. Applying a write twice is harmless.
+ *
+ * <p>Two threads write to it, and neither waits for the other: one for local writes, one for remote writes and
+ * installs. Anything that writes may throw {@link DiskFullException}, and anything at all {@link
+ * StoreDamagedException}.
+ */
+public interface Store extends AutoCloseable {
+    /** What a view taken now would show. From any thread, without blocking. */
+    ClockMap applied();
+
+    /** What a crash would leave. From any thread, without blocking. */
+    ClockMap flushed();
+
+    /** From any thread. */
+    View view();
+
+    /**
+     * Makes writes of a writer's edits, with consecutive ticks from {@code first}. Each sees the edits before it, and
+     * its stamp outranks theirs and that of everything applied. Changes nothing. On the local thread.
+     *
+     * @param first its clock need not be in the lineage yet
+     */
+    List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis);
+
+    /** Shows prepared writes, now logged, at one instant. On the local thread, before the next {@link #prepare}. */
+    void applyLocal(List<Write> writes, List<Spans> spans);
+
+    /** Shows logged blocks, given in log order, at one instant. Large batches cost less a write. On the remote thread. */
+    void apply(List<Block> blocks);
+
+    /** The most that one {@link #apply} should be given, as a sum of {@link Block#rawBytes}. */
+    long batchLimitBytes();
+
+    /** Blocks until {@link #flushed} covers all that was applied before the call. From any thread. */
+    void flush();
+
+    /** Starts a snapshot that leaves out whatever {@code base} covers. From any thread. */
+    SnapshotReader readSnapshot(ClockMap base);
+
+    /** Starts to receive the snapshot that has this map. From any thread. */
+    SnapshotInstaller installSnapshot(ClockMap map);
+
+    @Override
+    void close();
+}
