@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,15 +12,35 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tideline.cli.data.ConflictsCommand;
+import tideline.cli.data.ExportCommand;
+import tideline.cli.data.GetCommand;
+import tideline.cli.data.ImportCommand;
+import tideline.cli.data.ScanCommand;
+import tideline.cli.data.StatusCommand;
+import tideline.cli.data.WriteCommand;
 import tideline.cli.serve.CertsCommand;
 import tideline.server.StartupException;
+import tideline.server.Units;
 
 /** The {@code tideline} command. It exits with 0 on success, 1 on failure, and 2 if it was called wrongly. */
 @Command(
         name = "tideline",
         description = "A replicated database whose copies keep taking writes while they are cut off.",
-        subcommands = {CertsCommand.class},
+        subcommands = {
+            CertsCommand.class,
+            StatusCommand.class,
+            GetCommand.class,
+            WriteCommand.Put.class,
+            WriteCommand.Patch.class,
+            WriteCommand.Delete.class,
+            ScanCommand.class,
+            ConflictsCommand.class,
+            ImportCommand.class,
+            ExportCommand.class
+        },
         footerHeading = "%nIn a source tree also:%n",
         footer = {
             "  demo       Runs a small fleet through tunnels, and checks that it converges.",
@@ -41,9 +62,19 @@ public final class Main {
 
     public static CommandLine commandLine() {
         return new CommandLine(new Main())
+                .registerConverter(Duration.class, Main::duration)
+                .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(Main::misused)
                 .setExecutionExceptionHandler(Main::failed);
+    }
+
+    private static Duration duration(String text) {
+        try {
+            return Units.duration(text);
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
     }
 
     private static int misused(ParameterException misuse, String[] args) {

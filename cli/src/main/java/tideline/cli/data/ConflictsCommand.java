@@ -1,0 +1,19 @@
+package tideline.cli.data;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import tideline.client.Tideline;
+
+@Command(
+        name = "conflicts",
+        description = "Lists the records that hold concurrent values.",
+        footer = "%nSettle one with: tideline patch COLLECTION ID '{\"field\":value}' --resolves TAG")
+public final class ConflictsCommand extends ReadCommand {
+    @Override
+    Exit read(Tideline replica) throws IOException {
+        printAll(
+                replica.conflicts(),
+                record -> record.collection() + "/" + record.id() + "  " + record.body() + Text.conflicts(record));
+        return Exit.DONE;
+    }
+}

@@ -1,0 +1,80 @@
+package tideline.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedWriter;
+import java.io.Closeable;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tideline.client.Json;
+import tideline.client.Tideline;
+import tideline.client.TidelineException.NoAnswer;
+import tideline.client.TidelineException.Refused;
+
+/** What the commands that call a running replica share: its address, their output, and their exit codes. */
+@Command(
+        sortOptions = false,
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:Done.",
+            "1:Refused or failed; the message says why.",
+            "2:Bad arguments or input.",
+            "3:No such record.",
+            "4:What was waited for has not happened yet. A write is saved all the same.",
+            "5:The replica did not answer. A write may or may not be saved."
+        })
+abstract class DataCommand implements Callable<Integer> {
+    @Mixin
+    private final ReplicaOptions replica = new ReplicaOptions();
+
+    @Option(names = "--json", description = "Print JSON, one value a line.")
+    boolean json;
+
+    // Not System.out, which hides a full disk or a closed pipe and would let a cut export exit with 0.
+    final Writer out = new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
+
+    abstract Exit run(Tideline replica) throws IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws InterruptedException {
+        return attempt().code;
+    }
+
+    private Exit attempt() throws InterruptedException {
+        try (Tideline client = Tideline.connect(replica.endpoint());
+                Closeable _ = out::flush) {
+            return run(client);
+        } catch (Refused e) {
+            return fail(e.status() == 503 ? Exit.NOT_YET : Exit.FAILED, e.getMessage());
+        } catch (NoAnswer e) {
+            return fail(Exit.NO_ANSWER, e.getMessage());
+        } catch (IllegalArgumentException e) {
+            return fail(Exit.BAD_USAGE, e.getMessage());
+        } catch (NoSuchFileException e) {
+            return fail(Exit.BAD_USAGE, "no such file or folder: " + e.getFile());
+        } catch (IOException e) {
+            return fail(Exit.FAILED, e instanceof FileSystemException ? e : e.getMessage());
+        }
+    }
+
+    /** Prints one result, as JSON or for a person. */
+    final void print(Object value, String forPeople) throws IOException {
+        out.write(json ? Json.of(value).toString() : Text.harmless(forPeople));
+        out.write('\n');
+    }
+
+    static Exit fail(Exit exit, @Nullable Object reason) {
+        System.err.println("tideline: " + Text.harmless(String.valueOf(reason)));
+        return exit;
+    }
+}

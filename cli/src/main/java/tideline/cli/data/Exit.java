@@ -1,0 +1,17 @@
+package tideline.cli.data;
+
+/** How a command ended. Scripts rely on the codes, which {@link DataCommand} lists in every {@code --help}. */
+enum Exit {
+    DONE(0),
+    FAILED(1),
+    BAD_USAGE(2),
+    NOT_FOUND(3),
+    NOT_YET(4),
+    NO_ANSWER(5);
+
+    final int code;
+
+    Exit(int code) {
+        this.code = code;
+    }
+}

@@ -1,0 +1,55 @@
+package tideline.cli.data;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tideline.client.Json;
+import tideline.client.Tideline;
+
+@Command(name = "export", description = "Writes every record as of one instant, as NDJSON.")
+public final class ExportCommand extends ReadCommand {
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "FILE",
+            description = "Appears only once the export is whole. Default: standard output.")
+    private @Nullable Path file;
+
+    @Override
+    Exit read(Tideline replica) throws IOException {
+        if (file == null) {
+            copy(replica, out);
+            return Exit.DONE;
+        }
+        Path partial = Path.of(file + ".partial");
+        try {
+            long records;
+            try (Writer lines = Files.newBufferedWriter(partial)) {
+                records = copy(replica, lines);
+            }
+            Files.move(partial, file, ATOMIC_MOVE);
+            print(Map.of("records", records), "exported " + Text.count(records) + " records to " + file);
+            return Exit.DONE;
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    private static long copy(Tideline replica, Writer lines) throws IOException {
+        long copied = 0;
+        try (var records = replica.export();
+                var progress = Progress.ofRecords("exporting", Progress.UNKNOWN)) {
+            for (var each = records.iterator(); each.hasNext(); copied++) {
+                lines.write(Json.of(each.next()) + "\n");
+                progress.advance(1);
+            }
+        }
+        return copied;
+    }
+}

@@ -1,0 +1,29 @@
+package tideline.cli.data;
+
+import java.io.IOException;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tideline.client.Json;
+import tideline.client.Stored;
+import tideline.client.Tideline;
+
+@Command(name = "get", description = "Prints one record, with its tag and conflicts.")
+public final class GetCommand extends ReadCommand {
+    @Parameters(index = "0", paramLabel = "COLLECTION")
+    private String collection = "";
+
+    @Parameters(index = "1", paramLabel = "ID")
+    private String id = "";
+
+    @Override
+    Exit read(Tideline replica) throws IOException {
+        Optional<Stored<Json>> found = replica.records(collection, Json.class).get(id);
+        if (found.isEmpty()) {
+            return fail(Exit.NOT_FOUND, "this replica has no record " + collection + "/" + id);
+        }
+        Stored<Json> record = found.get();
+        print(record, record.body().indented() + "\n  tag: " + record.tag() + Text.conflicts(record));
+        return Exit.DONE;
+    }
+}

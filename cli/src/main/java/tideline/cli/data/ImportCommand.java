@@ -1,0 +1,123 @@
+package tideline.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tideline.client.Edit;
+import tideline.client.Json;
+import tideline.client.Tag;
+import tideline.client.Tideline;
+
+@Command(
+        name = "import",
+        description = {
+            "Loads an export, or batch lines, from NDJSON of any length.",
+            "They become new writes of this replica's, saved a few thousand at a time."
+        })
+public final class ImportCommand extends DataCommand {
+    // With three bytes to a character at worst, and one line more, a batch stays under the server's 16 MiB.
+    private static final int BATCH_CHARS = 4 << 20;
+    private static final int BATCH_LINES = 5000;
+
+    /** A batch line, or an export's, which has no operation and may have conflicts. */
+    private record Line(
+            Edit.@Nullable Op op,
+            @Nullable String collection,
+            @Nullable String id,
+            @Nullable Json body,
+            Edit.@Nullable Merge merge,
+            @Nullable List<Tag> resolves,
+            @Nullable Map<String, Json> conflicts) {}
+
+    @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
+    private @Nullable Path file;
+
+    @Option(names = "--skip", paramLabel = "LINES", description = "Go on after an import that stopped this far in.")
+    private long skip;
+
+    private final List<Edit> batch = new ArrayList<>();
+    private long batchChars;
+    private long linesRead;
+    private long linesSaved;
+    private long writes;
+    private long withConflicts;
+
+    @Override
+    Exit run(Tideline replica) throws IOException {
+        linesSaved = skip;
+        try (var lines = open();
+                var progress = Progress.ofBytes("importing", file == null ? Progress.UNKNOWN : Files.size(file))) {
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                if (++linesRead > skip && !line.isBlank()) {
+                    add(line, replica);
+                }
+                progress.advance(line.length() + 1);
+            }
+            save(replica);
+        } catch (IOException | RuntimeException e) {
+            System.err.printf("tideline: the first %1$d lines are saved; --skip %1$d goes on from there%n", linesSaved);
+            throw e;
+        }
+        if (withConflicts > 0) {
+            System.err.printf("tideline: %d records had conflicts; only their bodies were imported%n", withConflicts);
+        }
+        print(Map.of("writes", writes), "imported " + Text.count(writes) + " writes");
+        return Exit.DONE;
+    }
+
+    private BufferedReader open() throws IOException {
+        return file == null
+                ? new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()))
+                : Files.newBufferedReader(file);
+    }
+
+    private void add(String text, Tideline replica) {
+        Line line = parse(text);
+        if (line == null || line.collection() == null || line.id() == null) {
+            throw new IllegalArgumentException("line " + linesRead + " needs a \"collection\" and an \"id\"");
+        }
+        if (line.conflicts() != null && !line.conflicts().isEmpty()) {
+            withConflicts++;
+        }
+        batch.add(new Edit(
+                requireNonNullElse(line.op(), Edit.Op.PUT),
+                line.collection(),
+                line.id(),
+                line.body(),
+                requireNonNullElse(line.merge(), Edit.Merge.KEEP),
+                requireNonNullElse(line.resolves(), List.of())));
+        batchChars += text.length();
+        if (batch.size() == BATCH_LINES || batchChars >= BATCH_CHARS) {
+            save(replica);
+        }
+    }
+
+    private @Nullable Line parse(String text) {
+        try {
+            return Json.parse(text).as(Line.class);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("line " + linesRead + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void save(Tideline replica) {
+        if (!batch.isEmpty()) {
+            writes += replica.write(batch).tags().size();
+        }
+        linesSaved = linesRead;
+        batch.clear();
+        batchChars = 0;
+    }
+}

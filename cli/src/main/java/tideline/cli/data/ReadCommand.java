@@ -1,0 +1,43 @@
+package tideline.cli.data;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tideline.client.Json;
+import tideline.client.Stored;
+import tideline.client.Tag;
+import tideline.client.Tideline;
+
+/** A command that reads records, perhaps once the replica has something that it may not have yet. */
+abstract class ReadCommand extends DataCommand {
+    @Option(
+            names = "--wait-for",
+            paramLabel = "TAG|current",
+            description = "Read only once the replica shows this write, or has caught up.")
+    private @Nullable String waitFor;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
+    private Duration timeout = Duration.ofSeconds(10);
+
+    abstract Exit read(Tideline replica) throws IOException;
+
+    @Override
+    final Exit run(Tideline replica) throws IOException {
+        return read(
+                switch (waitFor) {
+                    case null -> replica;
+                    case "current" -> replica.whenCurrent(timeout);
+                    case String tag -> replica.after(new Tag(tag), timeout);
+                });
+    }
+
+    final void printAll(Stream<Stored<Json>> records, Function<Stored<Json>, String> forPeople) throws IOException {
+        for (var each = records.iterator(); each.hasNext(); ) {
+            Stored<Json> record = each.next();
+            print(record, forPeople.apply(record));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package tideline.cli.data;
+
+import static java.util.Comparator.comparingLong;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A status as a screenful of text. It remembers how large each backlog was, so that a watcher gets a bar. */
+final class StatusReport {
+    private static final int MOST_PEERS = 10;
+    private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
+
+    private final Map<String, Long> peaks = new HashMap<>();
+
+    String describe(JsonNode status) {
+        List<JsonNode> links = status.path("links").valueStream().toList();
+        var lines = new ArrayList<String>();
+        lines.add("%s (%s) is %s%s"
+                .formatted(text(status, "name"), text(status, "role"), text(status, "state"), asOf(status)));
+        lines.addAll(warnings(status));
+        lines.add(backlog("to receive", largest(links, "missing_writes"), largest(links, "eta_seconds")));
+        long toSend = Math.max(number(status, "unsent_writes"), largest(links, "peer_missing_writes"));
+        lines.add(backlog("to send", toSend, largest(links, "peer_eta_seconds")));
+        lines.add(line("not yet safe", writes(number(status, "unsent_writes")) + " of its own that no peer has"));
+        lines.add(line("received", traffic(status.path("received"))));
+        lines.add(line("sent", traffic(status.path("sent"))));
+        lines.add(line("log", log(status.path("log"))));
+        lines.addAll(peers(
+                links.stream().sorted(comparingLong(link -> -number(link, "peer_missing_writes"))),
+                StatusReport::link));
+        lines.addAll(peers(
+                status.path("absent").valueStream().sorted(comparingLong(peer -> -number(peer, "silent_seconds"))),
+                StatusReport::absence));
+        return String.join("\n", lines);
+    }
+
+    private static String asOf(JsonNode status) {
+        JsonNode millis = status.path("current_as_of_millis");
+        return millis.isNumber()
+                ? ", complete as of " + Instant.ofEpochMilli(millis.asLong()).truncatedTo(ChronoUnit.SECONDS)
+                : "";
+    }
+
+    private static List<String> warnings(JsonNode status) {
+        var warnings = new ArrayList<String>();
+        if (status.path("disk_full").asBoolean()) {
+            warnings.add(line("WARNING", "the disk is full, so writes are refused"));
+        }
+        if (status.path("depot_cut_off").asBoolean()) {
+            warnings.add(line("WARNING", "the depot is itself cut off from the other depots"));
+        }
+        long aheadMillis = number(status, "stamps_ahead_millis");
+        if (aheadMillis > CLOCK_TOLERANCE_MILLIS) {
+            warnings.add(line("WARNING", "some replica's clock is " + Text.duration(aheadMillis / 1000) + " ahead"));
+        }
+        return warnings;
+    }
+
+    private String backlog(String direction, long writes, long etaSeconds) {
+        long peak = writes == 0 ? 0 : Math.max(writes, peaks.getOrDefault(direction, 0L));
+        peaks.put(direction, peak);
+        String bar = peak > writes ? "  " + Text.bar(1 - (double) writes / peak) : "";
+        String timeLeft = etaSeconds > 0 ? ", about " + Text.duration(etaSeconds) + " left" : "";
+        return line(direction, writes == 0 ? "nothing known" : writes(writes) + timeLeft + bar);
+    }
+
+    private static String traffic(JsonNode totals) {
+        return "%s in %s; deltas %d, snapshots %d"
+                .formatted(
+                        writes(number(totals, "writes")),
+                        Text.bytes(number(totals, "bytes")),
+                        number(totals, "deltas"),
+                        number(totals, "snapshots"));
+    }
+
+    private static String log(JsonNode log) {
+        return writes(number(log, "writes")) + " in " + Text.bytes(number(log, "bytes")) + ", reaching back "
+                + Text.duration(number(log, "oldest_age_seconds"));
+    }
+
+    private static List<String> peers(Stream<JsonNode> peers, Function<JsonNode, String> describe) {
+        List<String> lines = peers.map(peer -> line(text(peer, "peer"), describe.apply(peer)))
+                .toList();
+        if (lines.size() <= MOST_PEERS) {
+            return lines;
+        }
+        String rest = line("", "and " + Text.count(lines.size() - MOST_PEERS) + " more; --json lists them all");
+        return Stream.concat(lines.stream().limit(MOST_PEERS), Stream.of(rest)).toList();
+    }
+
+    private static String link(JsonNode link) {
+        if (!link.path("up").asBoolean()) {
+            return "no link";
+        }
+        return "linked, %s; it lacks %s"
+                .formatted(text(link, "peer_state"), writes(number(link, "peer_missing_writes")));
+    }
+
+    private static String absence(JsonNode peer) {
+        long secondsLeft = number(peer, "seconds_until_snapshot");
+        return "silent for " + Text.duration(number(peer, "silent_seconds"))
+                + (secondsLeft > 0 ? "; falls off the log in " + Text.duration(secondsLeft) : "; needs a snapshot");
+    }
+
+    private static String line(String label, String value) {
+        return "  %-14s %s".formatted(label, value);
+    }
+
+    private static String writes(long count) {
+        return Text.count(count) + (count == 1 ? " write" : " writes");
+    }
+
+    private static long largest(List<JsonNode> links, String field) {
+        return links.stream().mapToLong(link -> number(link, field)).max().orElse(0);
+    }
+
+    private static long number(JsonNode node, String field) {
+        return node.path(field).asLong();
+    }
+
+    private static String text(JsonNode node, String field) {
+        return node.path(field).asText("connecting");
+    }
+}

@@ -1,0 +1,96 @@
+package tideline.cli.data;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tideline.client.Edit;
+import tideline.client.Json;
+import tideline.client.Saved;
+import tideline.client.Tag;
+import tideline.client.Tideline;
+
+/** The three commands that make one write and print its tag. */
+public abstract sealed class WriteCommand extends DataCommand {
+    private enum WaitFor {
+        PEER
+    }
+
+    @Parameters(index = "0", paramLabel = "COLLECTION")
+    String collection = "";
+
+    @Parameters(index = "1", paramLabel = "ID")
+    String id = "";
+
+    @Option(
+            names = "--merge",
+            paramLabel = "keep|latest",
+            description = "Whether a concurrent value survives as a conflict, or the newest hides it. Default: keep.")
+    private Edit.Merge merge = Edit.Merge.KEEP;
+
+    @Option(names = "--resolves", paramLabel = "TAG", split = ",", description = "Conflicting values to settle.")
+    private List<String> resolves = List.of();
+
+    @Option(names = "--wait-for", paramLabel = "peer", description = "Wait until a second replica has the write.")
+    private @Nullable WaitFor waitFor;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
+    private Duration timeout = Duration.ofSeconds(10);
+
+    abstract Edit edit() throws IOException;
+
+    @Override
+    final Exit run(Tideline replica) throws IOException {
+        var batch = List.of(
+                edit().merging(merge).resolving(resolves.stream().map(Tag::new).toList()));
+        Saved saved = waitFor == WaitFor.PEER ? replica.writeThrough(batch, timeout) : replica.write(batch);
+        print(Map.of("tag", saved.last()), saved.last().text());
+        return waitFor == WaitFor.PEER && !saved.onPeer()
+                ? fail(Exit.NOT_YET, "saved here, but no peer has it yet; it is sent as soon as one can be reached")
+                : Exit.DONE;
+    }
+
+    private static Json parse(String body) throws IOException {
+        if (!body.equals("-")) {
+            return Json.parse(body);
+        }
+        var input = ByteBuffer.wrap(System.in.readAllBytes());
+        return Json.parse(StandardCharsets.UTF_8.newDecoder().decode(input).toString());
+    }
+
+    @Command(name = "put", description = "Replaces a record, and prints the write's tag.")
+    public static final class Put extends WriteCommand {
+        @Parameters(index = "2", paramLabel = "JSON", description = "The record, or - to read standard input.")
+        private String body = "";
+
+        @Override
+        Edit edit() throws IOException {
+            return Edit.put(collection, id, parse(body));
+        }
+    }
+
+    @Command(name = "patch", description = "Sets some of a record's fields, and prints the write's tag.")
+    public static final class Patch extends WriteCommand {
+        @Parameters(index = "2", paramLabel = "JSON", description = "The fields (null removes one), or - as for put.")
+        private String fields = "";
+
+        @Override
+        Edit edit() throws IOException {
+            return Edit.patch(collection, id, parse(fields));
+        }
+    }
+
+    @Command(name = "delete", description = "Removes a record, and prints the write's tag.")
+    public static final class Delete extends WriteCommand {
+        @Override
+        Edit edit() {
+            return Edit.delete(collection, id);
+        }
+    }
+}
