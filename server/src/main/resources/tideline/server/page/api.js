@@ -1,0 +1,57 @@
+// Calls to the replica that served the page.
+
+import { byId } from "./dom.js";
+
+const PATIENCE_MILLIS = 15_000;
+
+/** The replica answered with an error, as opposed to not answering. */
+export class Refusal extends Error {}
+
+export async function get(path, parameters = {}) {
+  return JSON.parse(await call(withQuery(path, parameters)));
+}
+
+/** As get, but numbers keep their spelling: resolving a conflict must not round the value that is chosen. */
+export async function getExactly(path, parameters) {
+  const keepDigits = (_, value, context) => (typeof value === "number" && context ? JSON.rawJSON(context.source) : value);
+  return JSON.parse(await call(withQuery(path, parameters)), keepDigits);
+}
+
+/** Goes through the batch call, since a browser would tidy an id such as ".." out of a path. */
+export async function write(edit) {
+  if (!JSON.rawJSON) throw new Refusal("This browser would round large numbers. Use a newer one, or the command line.");
+  await call("v1/batch", { method: "POST", body: `${JSON.stringify(edit)}\n` }, { "Content-Type": "application/x-ndjson" });
+}
+
+export function onSignIn(action) {
+  byId("sign-in").onsubmit = (event) => {
+    event.preventDefault();
+    sessionStorage.setItem("token", byId("token").value.trim());
+    byId("sign-in").reset();
+    byId("sign-in").hidden = true;
+    action();
+  };
+}
+
+function withQuery(path, parameters) {
+  const given = Object.entries(parameters).filter(([, value]) => value);
+  return `${path}?${given.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
+}
+
+async function call(url, request = {}, headers = {}) {
+  const token = sessionStorage.getItem("token");
+  const answer = await fetch(url, {
+    ...request,
+    headers: token ? { ...headers, Authorization: `Bearer ${token}` } : headers,
+    signal: AbortSignal.timeout(PATIENCE_MILLIS),
+  });
+  if (answer.ok) return answer.text();
+  if (answer.status === 401) askForToken(token ? "This replica does not know that token." : "This replica needs a token.");
+  if (answer.status === 403) askForToken("That token may not do this. Enter one that may write.");
+  throw new Refusal((await answer.json()).detail);
+}
+
+function askForToken(reason) {
+  byId("sign-in-reason").textContent = reason;
+  byId("sign-in").hidden = false;
+}

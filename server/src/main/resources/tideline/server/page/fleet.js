@@ -1,0 +1,118 @@
+// The other replicas, as this one sees them. A square stands for each, but the table holds only those that most
+// need a look, so that it stays short with thousands.
+
+import { byId, element } from "./dom.js";
+import { count, duration } from "./format.js";
+
+const MOST_ROWS = 50;
+const MOSAIC_FROM_REPLICAS = 25;
+const SOON_SECONDS = 1800;
+
+/** Most urgent first. */
+const TONES = { silent: "bad", behind: "busy", current: "good", elsewhere: "idle" };
+const STANDINGS = Object.keys(TONES);
+const names = new Intl.Collator("en", { numeric: true });
+
+let replicas = [];
+let chosenStanding = null;
+
+const filters = STANDINGS.map((standing) => element("button", { className: `dot ${TONES[standing]}`, onclick: () => choose(standing) }));
+byId("fleet-filters").append(...filters);
+byId("fleet-search").oninput = draw;
+byId("mosaic").onclick = ({ target }) => {
+  byId("fleet-search").value = target.title;
+  draw();
+};
+
+export function showFleet(status, writers) {
+  // Later entries win: a link says more than an absence, and either says more than a name in the clock map.
+  const known = [
+    ...writers.filter((name) => name !== status.name).map((name) => ({ name, standing: "elsewhere", detail: "not linked to this depot" })),
+    ...status.links.filter((link) => !link.up).map((link) => unlinked(link, status)),
+    ...status.absent.map(absent),
+    ...status.links.filter((link) => link.up).map(linked),
+  ];
+  replicas = [...new Map(known.map((replica) => [replica.name, replica])).values()].sort((a, b) => names.compare(a.name, b.name));
+  byId("fleet-title").textContent = status.role === "depot" ? "Fleet" : "Depots";
+  draw();
+}
+
+function linked(link) {
+  const current = link.peer_state === "current";
+  const timeLeft = link.peer_eta_seconds ? `, ${duration(link.peer_eta_seconds)} left` : "";
+  return {
+    name: link.peer,
+    standing: current ? "current" : "behind",
+    detail: current ? (link.streaming ? "" : "standing by") : `${link.peer_verdict ?? "connecting"}${timeLeft}`,
+    silentSeconds: link.silent_millis / 1000,
+    lacks: link.peer_missing_writes,
+    unsafe: link.peer_unsent_writes,
+  };
+}
+
+/** A train needs one depot at a time, so the others on its list are no worry while it has one. */
+function unlinked(link, status) {
+  const spare = status.role === "train" && status.links.some((other) => other.up);
+  return { name: link.peer, standing: spare ? "elsewhere" : "silent", detail: "no link" };
+}
+
+function absent({ peer, silent_seconds, seconds_until_snapshot }) {
+  return { name: peer, standing: "silent", detail: "", silentSeconds: silent_seconds, secondsLeft: seconds_until_snapshot };
+}
+
+function choose(standing) {
+  chosenStanding = chosenStanding === standing ? null : standing;
+  draw();
+}
+
+function draw() {
+  const search = byId("fleet-search").value.trim();
+  const matches = (replica) => replica.name.includes(search) && (chosenStanding ?? replica.standing) === replica.standing;
+  const matching = replicas.filter(matches).sort(byUrgency);
+
+  STANDINGS.forEach((standing, index) => {
+    const total = replicas.filter((replica) => replica.standing === standing).length;
+    filters[index].textContent = `${count(total)} ${standing}`;
+    filters[index].ariaPressed = String(standing === chosenStanding);
+  });
+  drawMosaic(matches);
+  byId("fleet-rows").replaceChildren(...matching.slice(0, MOST_ROWS).map(row));
+  byId("fleet-note").textContent = note(matching.length);
+}
+
+function note(matching) {
+  if (matching > MOST_ROWS) return `The ${MOST_ROWS} most urgent of ${count(matching)}. Search or filter for the others.`;
+  if (matching > 0) return "";
+  return replicas.length ? "No replica matches." : "No other replica has linked to this one yet.";
+}
+
+function byUrgency(a, b) {
+  // A train that needs a snapshot anyway is less urgent than one that could still be spared it.
+  const timeLeft = (replica) => replica.secondsLeft || Number.MAX_SAFE_INTEGER;
+  return STANDINGS.indexOf(a.standing) - STANDINGS.indexOf(b.standing) || timeLeft(a) - timeLeft(b) || (b.lacks ?? 0) - (a.lacks ?? 0);
+}
+
+/** Reuses the squares, so that a tooltip outlives the next refresh. */
+function drawMosaic(matches) {
+  const mosaic = byId("mosaic");
+  mosaic.hidden = replicas.length < MOSAIC_FROM_REPLICAS;
+  if (mosaic.childElementCount !== replicas.length) mosaic.replaceChildren(...replicas.map(() => element("i", {})));
+  [...mosaic.children].forEach((square, index) => {
+    const replica = replicas[index];
+    Object.assign(square, { title: replica.name, className: TONES[replica.standing] + (matches(replica) ? "" : " unmatched") });
+  });
+}
+
+function row({ name, standing, detail, silentSeconds, lacks, unsafe, secondsLeft }) {
+  const number = (value, show, tone = "") => element("td", { className: `number ${tone}` }, value == null ? "–" : show(value));
+  return element(
+    "tr",
+    {},
+    element("td", {}, name),
+    element("td", {}, element("span", { className: `dot ${TONES[standing]}` }, standing), element("span", { className: "quiet" }, detail && ` · ${detail}`)),
+    number(silentSeconds, (seconds) => (seconds < 2 ? "now" : `${duration(seconds)} ago`)),
+    number(lacks, count),
+    number(unsafe, count),
+    number(secondsLeft, (seconds) => (seconds ? `in ${duration(seconds)}` : "needs a snapshot"), secondsLeft < SOON_SECONDS ? "bad" : ""),
+  );
+}

@@ -1,0 +1,21 @@
+// Figures as people read them.
+
+export const count = (number) => number.toLocaleString("en");
+
+const rounded = (number) => (number < 1e6 ? count(number) : number.toLocaleString("en", { notation: "compact", maximumFractionDigits: 1 }));
+
+export const counted = (number, noun) => `${rounded(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+export function bytes(number) {
+  if (number < 1000) return `${number} B`;
+  const thousands = Math.floor(Math.log10(number) / 3);
+  return `${(number / 1000 ** thousands).toFixed(1)} ${" kMGTPE"[thousands]}B`;
+}
+
+export function duration(seconds) {
+  const whole = Math.max(0, Math.round(seconds));
+  const minutes = Math.floor(whole / 60);
+  if (whole < 60) return `${whole} s`;
+  if (minutes < 60) return `${minutes} min ${whole % 60} s`;
+  return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}

@@ -1,0 +1,75 @@
+// The list of records: one collection's, or those with conflicts. It holds one page at a time.
+
+import { get, getExactly } from "./api.js";
+import { byId, element } from "./dom.js";
+import { counted } from "./format.js";
+import { conflictCount, showRecord } from "./record.js";
+
+const PAGE_RECORDS = 50;
+const PREVIEW_CHARACTERS = 120;
+
+let conflictsOnly = false;
+let latestRequest = 0;
+
+export function openRecords(onlyThoseWithConflicts) {
+  conflictsOnly = onlyThoseWithConflicts;
+  byId("record-search").hidden = conflictsOnly;
+  byId("record-search").onsubmit = (event) => {
+    event.preventDefault();
+    showPage();
+  };
+  byId("collection").onchange = () => showPage();
+  showPage();
+}
+
+async function showPage(after, chosen) {
+  const request = ++latestRequest;
+  const page = await fetchPage(after).catch((error) => ({ records: [], problem: error.message }));
+  if (request !== latestRequest) return;
+
+  const rows = page.records.map((record) => row(record, () => showPage(after, record)));
+  byId("record-list").replaceChildren(...rows.map((button) => element("li", {}, button)));
+  byId("record-note").textContent = page.problem ?? (rows.length || page.next ? "" : nothingFound());
+  byId("next-page").hidden = !page.next;
+  byId("next-page").onclick = () => showPage(page.next);
+
+  const index = page.records.findIndex((record) => record.id === chosen?.id && record.collection === chosen.collection);
+  byId("record").hidden = !rows.length;
+  rows[Math.max(index, 0)]?.click();
+}
+
+const nothingFound = () => (conflictsOnly ? "No record has a conflict." : "No records here.");
+
+async function fetchPage(after) {
+  if (conflictsOnly) return getExactly("v1/conflicts", { after, limit: PAGE_RECORDS });
+
+  const collection = await chosenCollection();
+  if (!collection) return { records: [] };
+  const page = await getExactly(`v1/records/${collection}`, { prefix: byId("prefix").value, after, limit: PAGE_RECORDS });
+  return { ...page, records: page.records.map((record) => ({ ...record, collection })) };
+}
+
+async function chosenCollection() {
+  const { collections } = await get("v1/collections");
+  const menu = byId("collection");
+  const chosen = menu.value;
+  menu.replaceChildren(...collections.map((name) => element("option", { selected: name === chosen }, name)));
+  return menu.value;
+}
+
+function row(record, afterResolving) {
+  const conflicts = conflictCount(record);
+  const button = element(
+    "button",
+    {},
+    element("b", {}, conflictsOnly ? `${record.collection} / ${record.id}` : record.id),
+    conflicts ? element("span", { className: "badge busy" }, counted(conflicts, "conflict")) : null,
+    element("code", {}, JSON.stringify(record.body).slice(0, PREVIEW_CHARACTERS)),
+  );
+  button.onclick = () => {
+    byId("record-list").querySelector("[aria-current]")?.removeAttribute("aria-current");
+    button.ariaCurrent = "true";
+    showRecord(record, afterResolving);
+  };
+  return button;
+}

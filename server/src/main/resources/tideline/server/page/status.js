@@ -1,0 +1,103 @@
+// The replica's own state, and its progress in both directions.
+
+import { byId, element } from "./dom.js";
+import { bytes, count, counted, duration } from "./format.js";
+
+const STATES = {
+  current: { tone: "good", title: "Current", meaning: "It holds what its peers have announced." },
+  "catching-up": { tone: "busy", title: "Catching up", meaning: "Reads and writes work, but some writes have yet to arrive." },
+  offline: { tone: "bad", title: "Offline", meaning: "Reads and writes work. New writes are sent once a depot answers." },
+  restoring: { tone: "busy", title: "Restoring", meaning: "Its disk was empty or old, so it cannot say that a record is missing." },
+};
+
+const CLOCK_TOLERANCE_MILLIS = 60_000;
+
+/** The largest backlog seen in each direction since it was last empty: the length of its bar. */
+const peaks = { receiving: 0, sending: 0 };
+
+const largest = (links, field) => links.reduce((most, link) => Math.max(most, link[field] ?? 0), 0);
+
+export function showStatus(status) {
+  const { tone, title, meaning } = STATES[status.state];
+  const links = status.links.filter((link) => link.up);
+  document.title = `${status.name}: ${status.state}`;
+  byId("name").textContent = status.name;
+  byId("role").textContent = status.role;
+  showSummary(tone, title, [meaning, asOf(status)].join(" "), warnings(status));
+
+  showTransfer("receiving", "To receive", {
+    writes: largest(links, "missing_writes"),
+    eta: largest(links, "eta_seconds"),
+    links,
+    unknown: status.state !== "current",
+  });
+  showTransfer("sending", "To send", {
+    writes: Math.max(status.unsent_writes, largest(links, "peer_missing_writes")),
+    eta: largest(links, "peer_eta_seconds"),
+    links,
+    unknown: false,
+  });
+  showFigures(status);
+}
+
+export function showNoAnswer(reason) {
+  document.title = "Tideline: no status";
+  showSummary("idle", "No status", reason, []);
+}
+
+function showSummary(tone, title, meaning, problems) {
+  Object.assign(byId("summary"), { className: `card ${tone}`, hidden: false });
+  // A screen reader announces every change to this heading.
+  if (byId("state").textContent !== title) byId("state").textContent = title;
+  byId("state-meaning").textContent = meaning;
+  byId("warnings").replaceChildren(...problems.map((problem) => element("p", { className: "problem" }, problem)));
+}
+
+function asOf({ current_as_of_millis: millis }) {
+  if (millis == null) return "";
+  const then = new Date(millis);
+  return `Complete as of ${then.toDateString() === new Date().toDateString() ? then.toLocaleTimeString() : then.toLocaleString()}.`;
+}
+
+function warnings(status) {
+  return [
+    status.disk_full && "The disk is full: writes are refused until there is room.",
+    status.depot_cut_off && "The depot is itself cut off from the other depots.",
+    status.stamps_ahead_millis > CLOCK_TOLERANCE_MILLIS &&
+      `Some replica's clock is ${duration(status.stamps_ahead_millis / 1000)} ahead of this one's.`,
+  ].filter(Boolean);
+}
+
+function showTransfer(direction, title, { writes, eta, links, unknown }) {
+  peaks[direction] = writes && Math.max(peaks[direction], writes);
+  const { tone, amount, outlook, done } = describe(writes, eta, links.length > 0, unknown, peaks[direction]);
+  const bar = element("div", {});
+  bar.style.width = `${100 * done}%`;
+  byId(direction).className = `transfer ${tone}`;
+  byId(direction).replaceChildren(
+    element("h3", {}, title),
+    element("strong", {}, amount),
+    element("div", { className: "track" }, bar),
+    element("p", { className: "quiet" }, outlook),
+  );
+}
+
+function describe(writes, eta, linked, unknown, peak) {
+  if (!writes && !unknown) return { tone: "good", amount: "Nothing", outlook: "No writes are waiting", done: 1 };
+  const amount = writes ? counted(writes, "write") : "Not known yet";
+  if (!linked) return { tone: "idle", amount, outlook: "Waiting for a link", done: 0 };
+  return { tone: "busy", amount, outlook: eta ? `About ${duration(eta)} left` : "Under way", done: writes && 1 - writes / peak };
+}
+
+function showFigures({ unsent_writes, received, sent, log, clock_map_entries }) {
+  const figure = (title, value, note) =>
+    element("div", { className: "card" }, element("dt", {}, title), element("dd", {}, value), element("dd", { className: "quiet" }, note));
+  const traffic = ({ writes, snapshots }) => `${counted(writes, "write")}, ${counted(snapshots, "snapshot")}`;
+  byId("figures").replaceChildren(
+    figure("Not yet safe", count(unsent_writes), "own writes that no peer has"),
+    figure("Received since start", bytes(received.bytes), traffic(received)),
+    figure("Sent since start", bytes(sent.bytes), traffic(sent)),
+    figure("Log", duration(log.oldest_age_seconds), `${counted(log.writes, "write")} in ${bytes(log.bytes)}`),
+    figure("Writers", count(clock_map_entries), "entries in the clock map"),
+  );
+}
