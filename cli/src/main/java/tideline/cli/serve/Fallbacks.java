@@ -24,6 +24,7 @@ final class Fallbacks implements IParameterPreprocessor {
     private static final String CONFIG = "--config";
 
     @Override
+    @SuppressWarnings("JdkObsolete") // The Stack is picocli's.
     public boolean preprocess(Stack<String> args, CommandSpec command, ArgSpec unused, Map<String, Object> info) {
         missingArguments(args.reversed(), command, System.getenv()).forEach(args::push);
         return false;
