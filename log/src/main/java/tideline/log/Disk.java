@@ -12,8 +12,15 @@ import tideline.record.DiskFullException;
  * any other failure {@link java.io.UncheckedIOException}.
  */
 public interface Disk {
+    /** Ends the name of a file that {@link #replace} has not finished. */
+    String DRAFT = ".new";
+
     /** Creates the file if it is not there. */
     File open(String name);
+
+    /** Null if the file is not there. */
+    @Nullable
+    File openToRead(String name);
 
     /** In ascending order. */
     List<String> list();
@@ -30,21 +37,21 @@ public interface Disk {
 
     /** The whole of a small file, or null if it is not there. */
     default byte @Nullable [] readAll(String name) {
-        if (!list().contains(name)) {
-            return null;
-        }
-        try (File file = open(name)) {
-            return file.read(0, Math.toIntExact(file.size()));
+        try (File file = openToRead(name)) {
+            return file == null ? null : file.read(0, Math.toIntExact(file.size()));
         }
     }
 
     /** Replaces a small file, durably. A crash leaves the old contents or the new. */
     default void replace(String name, byte[] contents) {
-        String draft = name + ".new";
+        String draft = name + DRAFT;
         try (File file = open(draft)) {
             file.truncate(0);
             file.write(0, contents);
             file.sync();
+        } catch (DiskFullException full) {
+            delete(draft);
+            throw full;
         }
         rename(draft, name);
         syncFolder();
@@ -56,6 +63,7 @@ public interface Disk {
         /** Shorter than asked only at the end of the file. */
         byte[] read(long offset, int length);
 
+        /** On a full disk, some of the bytes may have been written. */
         void write(long offset, byte[] bytes);
 
         void truncate(long size);

@@ -1,0 +1,141 @@
+package tideline.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.Spans;
+import tideline.record.DiskFullException;
+import tideline.record.block.Block;
+
+/** The growing end of the log: the open segment and the lineage file. For one thread at a time. */
+final class Appender implements AutoCloseable {
+    private final Disk disk;
+    private final Lineage lineage;
+    private final LogLimits limits;
+    private final Catalog catalog;
+    private final LineageFile lineageFile;
+    private final RecentBlocks recent;
+    private CommitFile openFile;
+    private Coverage logged;
+    private @Nullable RuntimeException poison;
+
+    Appender(
+            Disk disk,
+            Lineage lineage,
+            LogLimits limits,
+            Catalog catalog,
+            LineageFile lineageFile,
+            CommitFile openFile) {
+        this.disk = disk;
+        this.lineage = lineage;
+        this.limits = limits;
+        this.catalog = catalog;
+        this.lineageFile = lineageFile;
+        this.recent = new RecentBlocks(limits.segmentBytes());
+        this.openFile = openFile;
+        this.logged = new Coverage(lineage, open().after());
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    RecentBlocks recent() {
+        return recent;
+    }
+
+    void append(List<Block> blocks, long wallMillis) {
+        try {
+            blocks.forEach(block -> admit(block.spans()));
+            guarded(() -> commit(blocks, wallMillis));
+        } catch (RuntimeException refused) {
+            logged = new Coverage(lineage, open().after());
+            throw refused;
+        }
+    }
+
+    void saveLineage() {
+        guarded(lineageFile::save);
+    }
+
+    /** Seals the open segment, and starts one whose checkpoint also holds {@code installed}. */
+    void seal(ClockMap installed) {
+        guarded(() -> startSegment(installed));
+        logged.add(installed);
+    }
+
+    @Override
+    public void close() {
+        try (lineageFile;
+                CommitFile last = openFile) {
+            if (poison == null) {
+                last.trim();
+            }
+        }
+    }
+
+    private void admit(Spans spans) {
+        spans.openings().forEach(lineage::add);
+        if (!logged.admits(spans) || logged.overlap(spans) > 0) {
+            throw new IllegalArgumentException("%s does not follow on from the log".formatted(spans));
+        }
+        logged.add(spans);
+    }
+
+    private void commit(List<Block> blocks, long wallMillis) {
+        List<byte[]> data = blocks.stream().map(Block::bytes).toList();
+        long moreBytes = data.stream().mapToLong(bytes -> bytes.length).sum();
+        if (!open().isEmpty() && openFile.end() + moreBytes > limits.segmentBytes()) {
+            startSegment(ClockMap.EMPTY);
+        }
+        openFile.commit(data, new ByteWriter().signedLong(wallMillis).toBytes());
+
+        long position = open().end();
+        for (Block block : blocks) {
+            recent.add(position, block);
+            position += block.writeCount();
+        }
+        Segment grown = open().with(blocks, wallMillis, openFile.end());
+        grown.landmarks().note(grown.end(), openFile.end());
+        catalog.change(index -> index.withOpen(grown));
+    }
+
+    private void startSegment(ClockMap installed) {
+        // Recovery reads no blocks of sealed segments, so the clocks that they open must be safe elsewhere first.
+        lineageFile.save();
+        openFile.trim();
+
+        Segment last = open();
+        ClockMap newest = installed.isEmpty() ? last.after() : last.after().join(installed, lineage);
+        SegmentHead head = new SegmentHead(last.end(), newest, installed, last.arrivals());
+        SegmentName name = SegmentName.raw(last.number() + 1);
+        byte[] headed = CommitFile.headed(name.number(), head.toBytes()).toBytes();
+        disk.replace(name.file(), headed);
+
+        openFile.close();
+        openFile = new CommitFile(disk.open(name.file()), name.number(), headed.length);
+        catalog.change(index -> index.followedBy(Segment.empty(name, head, headed.length), lineage));
+    }
+
+    /** After a failed write or fsync nobody knows what the disk holds, and a later success would prove nothing. */
+    private void guarded(Runnable change) {
+        if (poison != null) {
+            throw new IllegalStateException("the log has failed, and must be reopened", poison);
+        }
+        try {
+            change.run();
+        } catch (DiskFullException harmless) {
+            throw harmless;
+        } catch (RuntimeException failure) {
+            poison = failure;
+            throw failure;
+        }
+    }
+
+    private Segment open() {
+        return catalog.index().open();
+    }
+}

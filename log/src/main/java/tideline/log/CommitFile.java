@@ -1,0 +1,153 @@
+package tideline.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ByteWriter;
+import tideline.clock.MalformedException;
+import tideline.record.DiskFullException;
+
+/**
+ * A file that grows by atomic, durable commits: the open segment, or the lineage. For one thread at a time.
+ *
+ * <p>Each commit is synced before the next begins, so a crash can spoil only the last, though in any of its bytes.
+ * Every frame says how much of the file was durable before it. A bad frame is therefore a torn tail only if no frame
+ * after it claims it as durable, and otherwise it is damage.
+ */
+final class CommitFile implements AutoCloseable {
+    private static final int MOST_PADDING_BYTES = 256 << 10;
+    private static final byte[] NOTHING = {};
+
+    private final Disk.File file;
+    private final long salt;
+    private long end;
+    private long paddedEnd;
+
+    interface Replay {
+        void commit(long offset, List<byte[]> data, byte[] note);
+    }
+
+    /** Takes over a file that is sound and durable up to {@code end}, with no frames after it. */
+    CommitFile(Disk.File file, long salt, long end) {
+        this.file = file;
+        this.salt = salt;
+        this.end = end;
+        this.paddedEnd = end;
+    }
+
+    /** How a new file begins. */
+    static ByteWriter headed(long salt, byte[] head) {
+        ByteWriter out = new ByteWriter();
+        byte[] payload = new ByteWriter().oneByte(FrameReader.VERSION).raw(head).toBytes();
+        new Frame(Frame.Kind.HEAD, 0, payload).writeTo(out, salt, 0);
+        return out;
+    }
+
+    /**
+     * Reports each whole commit from {@code offset} on, and changes nothing.
+     *
+     * @return where the last of them ends
+     * @throws MalformedException if what follows them is not just a torn tail
+     */
+    static long replay(Disk.File file, long salt, long offset, Replay replay) {
+        FrameReader frames = new FrameReader(file, salt, offset);
+        long end = offset;
+        List<byte[]> data = new ArrayList<>();
+        while (frames.next() instanceof Frame frame && frame.kind() != Frame.Kind.RECEIPT) {
+            if (frame.kind() == Frame.Kind.COMMIT) {
+                replay.commit(end, data, frame.payload());
+                data = new ArrayList<>();
+                end = frames.offset();
+            } else {
+                data.add(frame.payload());
+            }
+        }
+        long firstBad = frames.offset();
+        while (frames.search() instanceof Frame later) {
+            if (later.syncedThrough() > end) {
+                throw new MalformedException("the frame at byte %d was synced, and is unreadable".formatted(firstBad));
+            }
+        }
+        return end;
+    }
+
+    /** As {@link #replay}, then cuts off any torn tail and makes the rest durable. Needs no free space. */
+    static CommitFile recover(Disk.File file, long salt, long offset, Replay replay) {
+        long[] lastCommit = {offset};
+        long end = replay(file, salt, offset, (at, data, note) -> {
+            lastCommit[0] = at;
+            replay.commit(at, data, note);
+        });
+        // After a failed fsync, Linux goes on showing pages that it will never write. Only writing them again makes
+        // the next fsync cover them.
+        file.write(lastCommit[0], file.read(lastCommit[0], (int) (end - lastCommit[0])));
+        CommitFile recovered = new CommitFile(file, salt, end);
+        recovered.cutTail();
+        return recovered;
+    }
+
+    long end() {
+        return end;
+    }
+
+    /**
+     * Durable on return.
+     *
+     * @throws DiskFullException with the file as it was
+     */
+    void commit(List<byte[]> data, byte[] note) {
+        int size = note.length + Frame.HEADER_BYTES;
+        for (byte[] payload : data) {
+            size += payload.length + Frame.HEADER_BYTES;
+        }
+        ByteWriter out = new ByteWriter(size + paddingFor(size));
+        data.forEach(payload -> new Frame(Frame.Kind.DATA, end, payload).writeTo(out, salt, end));
+        new Frame(Frame.Kind.COMMIT, end, note).writeTo(out, salt, end);
+        try {
+            file.write(end, out.buffer());
+        } catch (DiskFullException full) {
+            cutTail();
+            throw full;
+        }
+        file.sync();
+        paddedEnd = Math.max(paddedEnd, end + out.buffer().length);
+        end += size;
+        writeReceipt();
+    }
+
+    /** Gives back the padding. */
+    void trim() {
+        if (paddedEnd > end + Frame.HEADER_BYTES) {
+            paddedEnd = end + Frame.HEADER_BYTES;
+            file.truncate(paddedEnd);
+        }
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    /** A sync that changes no file size costs half as much, so a small commit lays down zeros for those to come. */
+    private int paddingFor(int size) {
+        long padding = Math.min(end / 4, MOST_PADDING_BYTES);
+        return end + size + Frame.HEADER_BYTES > paddedEnd && size < padding / 4 ? (int) padding : 0;
+    }
+
+    private void cutTail() {
+        file.truncate(end);
+        file.sync();
+        paddedEnd = end;
+        writeReceipt();
+    }
+
+    /** Without it, a flipped bit in the last commit would look like a torn tail, and lose a confirmed write unseen. */
+    private void writeReceipt() {
+        ByteWriter out = new ByteWriter(Frame.HEADER_BYTES);
+        new Frame(Frame.Kind.RECEIPT, end, NOTHING).writeTo(out, salt, end);
+        try {
+            file.write(end, out.buffer());
+        } catch (DiskFullException _) {
+            // The commit is safe without it, and must not be reported as refused.
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package tideline.log;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.MalformedException;
+
+/** Reads a file's frames in order, and checks each. For one thread; the caller closes the file. */
+final class FrameReader {
+    static final int VERSION = 1;
+
+    private static final int READ_AHEAD_BYTES = 32 << 10;
+    private static final Frame.Kind[] KINDS = Frame.Kind.values();
+
+    private final Disk.File file;
+    private final long salt;
+    private long offset;
+    private byte[] window = {};
+    private long windowOffset;
+
+    FrameReader(Disk.File file, long salt, long offset) {
+        this.file = file;
+        this.salt = salt;
+        this.offset = offset;
+    }
+
+    /** Where the next frame starts. */
+    long offset() {
+        return offset;
+    }
+
+    /** What the head frame holds after the version. */
+    ByteReader head(String fileName) {
+        Frame frame = next();
+        if (frame == null || frame.kind() != Frame.Kind.HEAD) {
+            throw new MalformedException("its head is unreadable");
+        }
+        ByteReader in = new ByteReader(frame.payload());
+        int version = in.oneByte();
+        if (version != VERSION) {
+            throw new UnknownFormatException(fileName, version, VERSION);
+        }
+        return in;
+    }
+
+    /** Null, without moving on, if there is no sound frame here. */
+    @Nullable
+    Frame next() {
+        if (!load(offset, Frame.HEADER_BYTES)) {
+            return null;
+        }
+        int at = (int) (offset - windowOffset);
+        int code = window[at];
+        if (code < 1 || code > KINDS.length) {
+            return null;
+        }
+        ByteReader header = new ByteReader(window, at + 1, Frame.HEADER_BYTES - 1);
+        int length = header.fixedInt();
+        int syncedThrough = header.fixedInt();
+        int payloadChecksum = header.fixedInt();
+        if (header.fixedInt() != Frame.headerChecksum(window, at, salt, offset) || length < 0) {
+            return null;
+        }
+        byte[] payload = copy(offset + Frame.HEADER_BYTES, length);
+        if (payload.length != length || Frame.checksum(payload) != payloadChecksum) {
+            return null;
+        }
+        offset += Frame.HEADER_BYTES + length;
+        return new Frame(KINDS[code - 1], syncedThrough, payload);
+    }
+
+    /** The next sound frame, however much damage lies before it, or null at the end of the file. */
+    @Nullable
+    Frame search() {
+        for (; load(offset, Frame.HEADER_BYTES); offset++) {
+            if (next() instanceof Frame frame) {
+                return frame;
+            }
+        }
+        return null;
+    }
+
+    private byte[] copy(long from, int length) {
+        if (length > READ_AHEAD_BYTES || !load(from, length)) {
+            return file.read(from, length);
+        }
+        int at = (int) (from - windowOffset);
+        return Arrays.copyOfRange(window, at, at + length);
+    }
+
+    private boolean load(long from, int length) {
+        if (from < windowOffset || from + length > windowOffset + window.length) {
+            window = file.read(from, READ_AHEAD_BYTES);
+            windowOffset = from;
+        }
+        return from + length <= windowOffset + window.length;
+    }
+}

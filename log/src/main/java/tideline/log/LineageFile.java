@@ -1,0 +1,96 @@
+package tideline.log;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.Clock;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+
+/**
+ * The lineage on disk, which outlives the blocks that brought it. It may lag behind the open segment, whose blocks
+ * carry their own openings. For one thread at a time.
+ */
+final class LineageFile implements AutoCloseable {
+    static final String NAME = "lineage";
+
+    private static final long SALT = -1;
+    private static final int CLOCKS_PER_COMMIT = 1 << 16;
+    private static final byte[] NOTHING = {};
+
+    private final CommitFile file;
+    private final Lineage lineage;
+    private int savedClocks;
+
+    private LineageFile(CommitFile file, Lineage lineage, int savedClocks) {
+        this.file = file;
+        this.lineage = lineage;
+        this.savedClocks = savedClocks;
+    }
+
+    static void create(Disk disk) {
+        disk.replace(NAME, CommitFile.headed(SALT, NOTHING).toBytes());
+    }
+
+    /** Fills the lineage, and takes over the file. */
+    static LineageFile recover(Disk.File file, Lineage lineage) {
+        boolean inFileOrder = lineage.size() == 0;
+        CommitFile commits = CommitFile.recover(file, SALT, afterHead(file), into(lineage));
+        return new LineageFile(commits, lineage, inFileOrder ? lineage.size() : 0);
+    }
+
+    /** Fills the lineage and changes nothing on disk. Returns how many bytes of the file count. */
+    static long load(Disk.File file, Lineage lineage) {
+        return CommitFile.replay(file, SALT, afterHead(file), into(lineage));
+    }
+
+    void save() {
+        for (int known = lineage.size(); savedClocks < known; ) {
+            int upTo = Math.min(known, savedClocks + CLOCKS_PER_COMMIT);
+            file.commit(List.of(encode(savedClocks, upTo)), NOTHING);
+            savedClocks = upTo;
+            file.trim();
+        }
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private static long afterHead(Disk.File file) {
+        FrameReader frames = new FrameReader(file, SALT, 0);
+        frames.head(NAME).expectEnd();
+        return frames.offset();
+    }
+
+    private static CommitFile.Replay into(Lineage lineage) {
+        return (_, data, _) -> data.forEach(clocks -> decode(new ByteReader(clocks), lineage));
+    }
+
+    /** Names each writer once, as there may be a thousand clocks to a name. */
+    private byte[] encode(int from, int upTo) {
+        Map<String, Integer> writers = new LinkedHashMap<>();
+        ByteWriter clocks = new ByteWriter();
+        for (int ordinal = from; ordinal < upTo; ordinal++) {
+            Clock clock = lineage.get(ordinal);
+            int writer = writers.computeIfAbsent(clock.writer(), _ -> writers.size());
+            clocks.fixedLong(clock.id()).varLong(writer).list(clock.parents(), Tag::writeTo);
+        }
+        return new ByteWriter()
+                .list(writers.keySet(), (writer, out) -> out.string(writer))
+                .raw(clocks.buffer(), 0, clocks.size())
+                .toBytes();
+    }
+
+    private static void decode(ByteReader in, Lineage lineage) {
+        List<String> writers = in.list(ByteReader::string);
+        while (in.remaining() > 0) {
+            long id = in.fixedLong();
+            String writer = writers.get((int) in.upTo(writers.size() - 1));
+            lineage.add(new Clock(id, writer, in.list(Tag::readFrom)));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package tideline.log;
+
+import java.util.List;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.record.DiskFullException;
+import tideline.record.block.Block;
+
+/**
+ * The writes that this replica holds, each once, in the order of their arrival. A <em>position</em> is the number of
+ * writes logged here before that point, so it survives repacking and restarts.
+ *
+ * <p>It has no threads and no clock. One thread at a time may {@link #append}, {@link #saveLineage}, {@link #raise}
+ * and {@link #maintain}; another may {@link #repack}; and any may call the rest. A {@link DiskFullException} means that
+ * nothing was logged. After any other failure of the disk, the log takes no more writes until it is reopened.
+ */
+public final class Log implements AutoCloseable {
+    private final Disk disk;
+    private final Lineage lineage;
+    private final LogLimits limits;
+    private final Appender appender;
+    private final Catalog catalog;
+    private final SealedFiles sealedFiles;
+
+    private Log(Disk disk, Lineage lineage, LogLimits limits) {
+        this.disk = disk;
+        this.lineage = lineage;
+        this.limits = limits;
+        this.appender = new Recovery(disk, lineage).recover(limits);
+        this.catalog = appender.catalog();
+        this.sealedFiles = new SealedFiles(disk, catalog);
+    }
+
+    /**
+     * Fills the lineage, cuts off a torn tail, and makes the rest durable. An existing log opens on a full disk.
+     *
+     * @throws LogDamagedException if something that had been fsynced is unreadable
+     * @throws UnknownFormatException if a later release wrote it
+     */
+    public static Log open(Disk disk, Lineage lineage, LogLimits limits) {
+        return new Log(disk, lineage, limits);
+    }
+
+    /** Never waits. */
+    public Extent extent() {
+        return catalog.index().extent();
+    }
+
+    /**
+     * Logs all of the blocks or none, durably, and adds the clocks that they open to the lineage.
+     *
+     * @throws IllegalArgumentException if they would leave a hole or repeat a write
+     */
+    public void append(List<Block> blocks, long wallMillis) {
+        if (!blocks.isEmpty()) {
+            appender.append(blocks, wallMillis);
+        }
+    }
+
+    /** Makes all of the lineage durable, as it must be before the store installs a snapshot. */
+    public void saveLineage() {
+        appender.saveLineage();
+    }
+
+    /** Joins a snapshot's map into the newest and the oldest map, at once and durably. Earlier blocks stay readable. */
+    public void raise(ClockMap installed) {
+        appender.seal(installed);
+    }
+
+    /** Deletes the files that {@link #truncate} dropped, and seals the open segment if it is old. About once a second. */
+    public void maintain(long wallMillis) {
+        sealedFiles.deleteDropped();
+        catalog.change(index -> index.notAfter(wallMillis));
+        Segment open = catalog.index().open();
+        if (!open.isEmpty() && wallMillis - open.arrivals().firstMillis() >= limits.retentionMillis() / 10) {
+            try {
+                appender.seal(ClockMap.EMPTY);
+            } catch (DiskFullException _) {
+                // It stays open until there is room for the next segment's head.
+            }
+        }
+    }
+
+    /** Gives one more sealed segment its turn to be rewritten with large blocks. False if none was waiting. */
+    public boolean repack() {
+        return sealedFiles.repackNext();
+    }
+
+    /** A position at or before the first write that {@code held} lacks. Does no IO. */
+    public long find(Coverage held) {
+        return catalog.index().find(held);
+    }
+
+    /** Drops sealed segments from the front, which moves the oldest map and the start together. Does no IO. */
+    public void truncate(long wallMillis, Retention keep) {
+        catalog.change(index -> index.withoutFirst(countDroppable(index, wallMillis, keep), lineage));
+    }
+
+    /**
+     * The blocks, as they are stored, that end after {@code position}, start before {@code limit}, and hold something
+     * that {@code held} lacks. It stops after about {@code maxBytes}, and always gets further unless it is at the end.
+     */
+    public Read read(long position, long limit, Coverage held, int maxBytes) {
+        Index index = catalog.index();
+        return position < index.first().start()
+                ? new Read.Gone()
+                : new Scan(position, Math.min(limit, index.open().end()), held, maxBytes)
+                        .run(disk, catalog, appender.recent());
+    }
+
+    @Override
+    public void close() {
+        appender.close();
+    }
+
+    private int countDroppable(Index index, long wallMillis, Retention keep) {
+        long sizeBytes = index.sizeBytes();
+        int count = 0;
+        for (Segment segment : index.sealed()) {
+            // A full disk takes the log a piece at a time, since the first piece is usually enough.
+            boolean needsRoom =
+                    sizeBytes > limits.maxBytes() || (keep.diskIsFull() && count < SealedFiles.MOST_DELETED_AT_ONCE);
+            boolean expired = wallMillis - segment.arrivals().lastMillis() >= limits.retentionMillis()
+                    && segment.end() <= keep.leasedFrom()
+                    && keep.mayDropByAge().test(segment.after());
+            if (!(needsRoom || expired) || !keep.mayEverDrop().test(segment.after())) {
+                break;
+            }
+            sizeBytes -= segment.sizeBytes();
+            count++;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,93 @@
+package tideline.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tideline.clock.Coverage;
+import tideline.clock.MalformedException;
+import tideline.record.block.Block;
+
+/** One call of {@link Log#read}. */
+final class Scan {
+    /** Keeps one read short when nearly all that it passes is held already. */
+    private static final int MOST_SCANNED_BYTES = 8 << 20;
+
+    private final Coverage held;
+    private final long limit;
+    private final int maxBytes;
+    private final List<Block> found = new ArrayList<>();
+    private long next;
+    private long foundBytes;
+    private long scannedBytes;
+
+    /** {@code limit} must not be beyond the log's end. */
+    Scan(long position, long limit, Coverage held, int maxBytes) {
+        this.next = position;
+        this.limit = limit;
+        this.held = held;
+        this.maxBytes = maxBytes;
+    }
+
+    Read run(Disk disk, Catalog catalog, RecentBlocks recent) {
+        while (wantsMore()) {
+            Index index = catalog.index();
+            if (next < index.first().start()) {
+                return foundOr(new Read.Gone());
+            }
+            Map.Entry<Long, Block> inMemory = recent.holding(next);
+            if (inMemory != null) {
+                consider(inMemory.getKey(), inMemory.getValue());
+                continue;
+            }
+            Segment segment = index.holding(next);
+            if (!segment.hasNewsFor(held)) {
+                next = Math.min(segment.end(), limit);
+            } else if (!readFrom(disk, segment) && isStillListed(segment, catalog.index())) {
+                return foundOr(new Read.Damaged(segment.end()));
+            }
+        }
+        return new Read.Found(found, next);
+    }
+
+    /** False if the file is missing or damaged. */
+    private boolean readFrom(Disk disk, Segment segment) {
+        try (Disk.File file = disk.openToRead(segment.name().file())) {
+            if (file == null) {
+                return false;
+            }
+            for (BlockCursor cursor = new BlockCursor(file, segment, next); cursor.hasNext() && wantsMore(); ) {
+                consider(cursor.position(), cursor.next());
+            }
+            return true;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    /** If not, truncation or repacking took the file away under this read, which goes on with the new index. */
+    private boolean isStillListed(Segment segment, Index index) {
+        return index.holding(next).name().equals(segment.name());
+    }
+
+    private void consider(long start, Block block) {
+        long end = start + block.writeCount();
+        if (end <= next) {
+            return;
+        }
+        next = end;
+        scannedBytes += block.bytes().length;
+        if (!held.covers(block.spans())) {
+            found.add(block);
+            foundBytes += block.bytes().length;
+        }
+    }
+
+    private boolean wantsMore() {
+        return next < limit && (found.isEmpty() || foundBytes < maxBytes) && scannedBytes < MOST_SCANNED_BYTES;
+    }
+
+    /** The caller gets what came before the obstacle, and meets it in its next read. */
+    private Read foundOr(Read obstacle) {
+        return found.isEmpty() ? obstacle : new Read.Found(found, next);
+    }
+}

@@ -1,0 +1,95 @@
+package tideline.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ByteWriter;
+import tideline.clock.MalformedException;
+import tideline.record.DiskFullException;
+import tideline.record.block.Block;
+
+/** Repacks and deletes the files of sealed segments. One thread may repack while another deletes. */
+final class SealedFiles {
+    /** Deleting holds up appends, so a long run of dropped segments goes a few at a time. */
+    static final int MOST_DELETED_AT_ONCE = 32;
+
+    private final Disk disk;
+    private final Catalog catalog;
+    private long nextToDelete;
+    private long nextToRepack;
+
+    SealedFiles(Disk disk, Catalog catalog) {
+        this.disk = disk;
+        this.catalog = catalog;
+        this.nextToDelete = catalog.index().first().number();
+        // Finding out whether older segments need it would mean reading the whole log at every start.
+        this.nextToRepack = catalog.index().open().number();
+    }
+
+    synchronized void deleteDropped() {
+        long firstKept = Math.min(catalog.index().first().number(), nextToDelete + MOST_DELETED_AT_ONCE);
+        for (; nextToDelete < firstKept; nextToDelete++) {
+            disk.delete(SegmentName.raw(nextToDelete).file());
+            disk.delete(SegmentName.repacked(nextToDelete).file());
+            // One by one, or a crash could bring back an older segment without a newer one, which reads as damage.
+            disk.syncFolder();
+        }
+    }
+
+    /** False if every sealed segment has had its turn. */
+    boolean repackNext() {
+        Index index = catalog.index();
+        nextToRepack = Math.max(nextToRepack, index.first().number());
+        if (nextToRepack == index.open().number()) {
+            return false;
+        }
+        Segment segment =
+                index.sealed().get((int) (nextToRepack++ - index.first().number()));
+        try {
+            List<Block> blocks = blocksOf(segment);
+            if (Repacking.isWorthwhile(blocks)) {
+                rewrite(segment, Repacking.of(blocks));
+            }
+        } catch (DiskFullException | MalformedException _) {
+            // The segment serves as it is, and whoever reads a damaged part is told so.
+        }
+        return true;
+    }
+
+    private List<Block> blocksOf(Segment segment) {
+        List<Block> blocks = new ArrayList<>();
+        try (Disk.File file = disk.openToRead(segment.name().file())) {
+            if (file != null) {
+                for (BlockCursor cursor = new BlockCursor(file, segment, segment.start()); cursor.hasNext(); ) {
+                    blocks.add(cursor.next());
+                }
+            }
+        }
+        return blocks;
+    }
+
+    private void rewrite(Segment segment, List<Block> blocks) {
+        ByteWriter out = CommitFile.headed(segment.number(), segment.head().toBytes());
+        int headBytes = out.size();
+        blocks.forEach(block -> new Frame(Frame.Kind.DATA, 0, block.bytes()).writeTo(out, segment.number(), 0));
+        Segment repacked = segment.repacked(headBytes, out.size());
+        String draft = repacked.name().file() + Disk.DRAFT;
+        try {
+            try (Disk.File file = disk.open(draft)) {
+                file.write(0, out.toBytes());
+                file.sync();
+            }
+            swapIn(draft, repacked);
+        } finally {
+            disk.delete(draft);
+        }
+    }
+
+    private synchronized void swapIn(String draft, Segment repacked) {
+        if (repacked.number() >= nextToDelete) {
+            disk.rename(draft, repacked.name().file());
+            disk.syncFolder();
+            catalog.change(index -> index.replacing(repacked));
+            disk.delete(SegmentName.raw(repacked.number()).file());
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package tideline.log;
+
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+
+/**
+ * What a segment opens with. It also closes the segment before it, so the heads alone rebuild the index.
+ *
+ * @param checkpoint the newest map when the segment began
+ * @param installed the map of the snapshot whose install began it, or else empty
+ */
+record SegmentHead(long start, ClockMap checkpoint, ClockMap installed, Arrivals previousArrivals) {
+    static final SegmentHead FIRST = new SegmentHead(0, ClockMap.EMPTY, ClockMap.EMPTY, new Arrivals(0, 0));
+
+    byte[] toBytes() {
+        ByteWriter out = new ByteWriter().varLong(start);
+        out.signedLong(previousArrivals.firstMillis()).signedLong(previousArrivals.lastMillis());
+        checkpoint.writeTo(out);
+        installed.writeTo(out);
+        return out.toBytes();
+    }
+
+    static SegmentHead readFrom(ByteReader in, ClockMap similar) {
+        long start = in.varLong();
+        Arrivals previousArrivals = new Arrivals(in.signedLong(), in.signedLong());
+        return new SegmentHead(start, ClockMap.readFrom(in, similar), ClockMap.readFrom(in), previousArrivals);
+    }
+}

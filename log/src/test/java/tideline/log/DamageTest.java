@@ -1,0 +1,83 @@
+package tideline.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tideline.clock.ByteWriter;
+import tideline.clock.Lineage;
+import tideline.log.memory.MemoryDisk;
+import tideline.record.Write;
+
+class DamageTest {
+    private static final LogLimits LIMITS = new LogLimits(100_000, Long.MAX_VALUE, 1024);
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final History history = new History(5, 3);
+
+    @BeforeEach
+    void writeRepackedRawAndOpenSegments() {
+        Log log = Log.open(disk, new Lineage(), LIMITS);
+        for (int i = 0; i < 20; i++) {
+            log.append(history.next(2), 0);
+        }
+        log.repack();
+    }
+
+    @Test
+    void noFlippedBitIsServedOrTakenForATornTail() {
+        int noticed = 0;
+        for (String file : disk.list()) {
+            for (int offset = 0; offset < disk.sizeOf(file); offset++) {
+                MemoryDisk flipped = disk.copy();
+                flipped.flipBit(file, offset);
+                noticed += isNoticed(flipped, file + " at " + offset) ? 1 : 0;
+            }
+        }
+        // The rest fall in receipts, or in the mark of a sealed segment's last commit, which nothing needs.
+        assertTrue(noticed > 0.9 * disk.usedBytes());
+    }
+
+    @Test
+    void aMissingOrShortenedFileIsDamage() {
+        for (String file : List.of("000000000002.log", "lineage")) {
+            MemoryDisk without = disk.copy();
+            without.delete(file);
+            assertTrue(isNoticed(without, file));
+
+            MemoryDisk shortened = disk.copy();
+            shortened.open(file).truncate(disk.sizeOf(file) / 4);
+            assertTrue(isNoticed(shortened, file));
+        }
+    }
+
+    @Test
+    void aLaterFormatIsRefusedAndNotTakenForDamage() {
+        ByteWriter later = new ByteWriter();
+        new Frame(Frame.Kind.HEAD, 0, new byte[] {2}).writeTo(later, 2, 0);
+        disk.replace("000000000002.log", later.toBytes());
+        assertThrows(UnknownFormatException.class, () -> Log.open(disk, new Lineage(), LIMITS));
+    }
+
+    /** Fails if the log serves anything but its true writes, or has quietly become shorter. */
+    private boolean isNoticed(MemoryDisk damaged, String where) {
+        Log log;
+        try {
+            log = Log.open(damaged, new Lineage(), LIMITS);
+        } catch (LogDamagedException _) {
+            return true;
+        }
+        assertEquals(history.writes.size(), log.extent().end(), where);
+        List<Write> served = new ArrayList<>();
+        while (served.size() < history.writes.size()
+                && log.read(served.size(), Long.MAX_VALUE, history.heldAt(0), 1) instanceof Read.Found found) {
+            found.blocks().forEach(block -> served.addAll(block.writes()));
+        }
+        assertEquals(history.writes.subList(0, served.size()), served, where);
+        return served.size() < history.writes.size();
+    }
+}
