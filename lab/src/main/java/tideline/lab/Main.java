@@ -1,0 +1,35 @@
+package tideline.lab;
+
+import java.io.IOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+
+/** The commands of {@code bin/tideline} that exercise a fleet rather than serve in one. */
+@Command(
+        name = "tideline",
+        mixinStandardHelpOptions = true,
+        subcommands = {})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(run(args));
+    }
+
+    /** Returns 0 on success, 1 if a check failed, and 2 if the command could not be carried out. */
+    public static int run(String... args) {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler(Main::explain)
+                .execute(args);
+    }
+
+    private static int explain(Exception e, CommandLine command, ParseResult parsed) throws Exception {
+        if (!(e instanceof IllegalArgumentException || e instanceof IOException)) {
+            throw e;
+        }
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + e);
+        return 2;
+    }
+}

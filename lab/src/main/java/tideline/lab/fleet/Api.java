@@ -1,0 +1,104 @@
+package tideline.lab.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+
+/**
+ * A replica's HTTP API as any outsider sees it. Unlike the Java client it never retries a write or interprets a
+ * refusal, because the lab is there to record just what happened. Thread-safe.
+ */
+public final class Api {
+    /** @param state the {@code Tideline-State} header */
+    public record Answer(int status, String state, String body) {
+        /** The body of a successful answer. */
+        public JsonNode json() throws IOException {
+            if (status / 100 != 2) {
+                throw new IOException("HTTP " + status + ": " + body);
+            }
+            return JSON.readTree(body);
+        }
+    }
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+
+    private final String url;
+
+    public Api(InetSocketAddress address) {
+        this.url = "http://" + ReplicaSpec.text(address);
+    }
+
+    public String url() {
+        return url;
+    }
+
+    public Answer get(String path) throws IOException, InterruptedException {
+        return send(request(path).build());
+    }
+
+    public Answer send(String method, String path, byte[] json) throws IOException, InterruptedException {
+        return send(method, path, "application/json", json);
+    }
+
+    /** @param query empty, or such as {@code ?wait_for=peer} */
+    public Answer batch(byte[] ndjson, String query) throws IOException, InterruptedException {
+        return send("POST", "/v1/batch" + query, "application/x-ndjson", ndjson);
+    }
+
+    public JsonNode status() throws IOException, InterruptedException {
+        return get("/v1/status").json();
+    }
+
+    /** Hashes the whole export here, so that equal results do not rest on the replica's own digest. */
+    public Fingerprint fingerprint() throws IOException, InterruptedException {
+        HttpResponse<InputStream> response = HTTP.send(request("/v1/export").build(), BodyHandlers.ofInputStream());
+        try (InputStream export = response.body()) {
+            if (response.statusCode() != 200) {
+                throw new IOException(
+                        "HTTP " + response.statusCode() + ": " + new String(export.readAllBytes(), UTF_8));
+            }
+            return Fingerprint.of(export);
+        }
+    }
+
+    boolean answers() throws InterruptedException {
+        try {
+            return get("/v1/status").status() == 200;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private Answer send(String method, String path, String type, byte[] body) throws IOException, InterruptedException {
+        return send(request(path)
+                .header("Content-Type", type)
+                .method(method, BodyPublishers.ofByteArray(body))
+                .build());
+    }
+
+    private HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT);
+    }
+
+    private static Answer send(HttpRequest request) throws IOException, InterruptedException {
+        HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString(UTF_8));
+        String state = response.headers().firstValue("Tideline-State").orElse("");
+        return new Answer(response.statusCode(), state, response.body());
+    }
+}

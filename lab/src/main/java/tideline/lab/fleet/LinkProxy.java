@@ -1,0 +1,101 @@
+package tideline.lab.fleet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A link that can be cut, reset, slowed and metered. A replica is given {@link #address()} as its peer.
+ *
+ * <p>A cut is a black hole, as in a tunnel: nothing is refused or closed, and neither data nor a close gets through
+ * until the link heals. Thread-safe.
+ */
+public final class LinkProxy implements AutoCloseable {
+    private static final int BACKLOG = 1024;
+
+    private final InetSocketAddress target;
+    private final ServerSocket listener;
+    private final Lane out = new Lane();
+    private final Lane back = new Lane();
+    private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
+
+    private LinkProxy(InetSocketAddress target) throws IOException {
+        this.target = target;
+        this.listener = new ServerSocket(0, BACKLOG, InetAddress.getLoopbackAddress());
+    }
+
+    /** Opens a whole, unshaped link to {@code target} on a free loopback port. */
+    public static LinkProxy to(InetSocketAddress target) throws IOException {
+        LinkProxy proxy = new LinkProxy(target);
+        Thread.ofVirtual().name("link-to-" + target).start(proxy::acceptUntilClosed);
+        return proxy;
+    }
+
+    public InetSocketAddress address() {
+        return new InetSocketAddress(listener.getInetAddress(), listener.getLocalPort());
+    }
+
+    public void cut() {
+        out.setCut(true);
+        back.setCut(true);
+    }
+
+    /** Cuts or heals one direction alone. */
+    public void setCut(Direction direction, boolean cut) {
+        lane(direction).setCut(cut);
+    }
+
+    public void heal() {
+        out.setCut(false);
+        back.setCut(false);
+    }
+
+    /** Breaks the connections that exist now. New ones get through as before. */
+    public void reset() {
+        relays.forEach(Relay::reset);
+    }
+
+    public void shape(Shape shape) {
+        out.shape(shape);
+        back.shape(shape);
+    }
+
+    /** The bytes delivered so far, above TCP. */
+    public long bytes(Direction direction) {
+        return lane(direction).deliveredBytes();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        reset();
+    }
+
+    private Lane lane(Direction direction) {
+        return switch (direction) {
+            case OUT -> out;
+            case BACK -> back;
+        };
+    }
+
+    private void acceptUntilClosed() {
+        try {
+            while (true) {
+                Relay relay = new Relay(listener.accept(), out, back);
+                relays.add(relay);
+                Thread.ofVirtual().start(() -> {
+                    relay.run(target);
+                    relays.remove(relay);
+                });
+            }
+        } catch (IOException e) {
+            if (!listener.isClosed()) {
+                throw new UncheckedIOException("the link to " + target + " stopped accepting", e);
+            }
+        }
+    }
+}

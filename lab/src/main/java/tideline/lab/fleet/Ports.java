@@ -1,0 +1,39 @@
+package tideline.lab.fleet;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Finds free ports for replicas. They lie below the kernel's ephemeral range, where no outgoing connection can take
+ * one while its replica is down.
+ */
+public final class Ports {
+    private static final int FIRST = 16_384;
+    private static final int END = 32_768;
+
+    private static int next = ThreadLocalRandom.current().nextInt(FIRST, END);
+
+    private Ports() {}
+
+    /** The first of {@code count} consecutive ports that are free, and that this process has not just handed out. */
+    public static synchronized int freeBlock(int count) {
+        for (int tried = 0; tried < END - FIRST; tried += count) {
+            int first = next + count <= END ? next : FIRST;
+            next = first + count;
+            if (IntStream.range(first, next).allMatch(Ports::isFree)) {
+                return first;
+            }
+        }
+        throw new IllegalStateException("no " + count + " consecutive ports are free");
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

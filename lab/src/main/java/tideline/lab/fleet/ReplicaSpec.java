@@ -1,0 +1,103 @@
+package tideline.lab.fleet;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tideline.sync.Role;
+
+/**
+ * How to start one replica.
+ *
+ * @param link where it listens for peers
+ * @param flags further flags of {@code serve}; without {@code --tls} it runs {@code --insecure}
+ * @param launcher the command that stands for {@code bin/tideline}
+ */
+public record ReplicaSpec(
+        String name,
+        Role role,
+        Path data,
+        InetSocketAddress http,
+        InetSocketAddress link,
+        List<String> flags,
+        List<String> javaOptions,
+        List<String> launcher) {
+
+    /** A replica of this checkout on two free loopback ports. */
+    public static ReplicaSpec loopback(String name, Role role, Path data) {
+        int port = Ports.freeBlock(2);
+        return at(name, role, data, loopback(port), loopback(port + 1));
+    }
+
+    public static ReplicaSpec at(String name, Role role, Path data, InetSocketAddress http, InetSocketAddress link) {
+        return new ReplicaSpec(
+                name,
+                role,
+                data,
+                http,
+                link,
+                List.of(),
+                List.of(),
+                List.of(ownLauncher().toString()));
+    }
+
+    /** The {@code bin/tideline} of this checkout. */
+    public static Path ownLauncher() {
+        return Path.of(System.getProperty("tideline.home", "."), "bin", "tideline");
+    }
+
+    public static InetSocketAddress loopback(int port) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    }
+
+    public ReplicaSpec withPeers(List<InetSocketAddress> peers) {
+        return withFlags(
+                peers.stream().flatMap(peer -> Stream.of("--peer", text(peer))).toArray(String[]::new));
+    }
+
+    public ReplicaSpec withFlags(String... more) {
+        return new ReplicaSpec(name, role, data, http, link, join(flags, List.of(more)), javaOptions, launcher);
+    }
+
+    public ReplicaSpec withJavaOptions(String... more) {
+        return new ReplicaSpec(name, role, data, http, link, flags, join(javaOptions, List.of(more)), launcher);
+    }
+
+    /** Runs another checkout's {@code bin/tideline}. */
+    public ReplicaSpec withLauncher(Path script) {
+        List<String> replaced = join(launcher.subList(0, launcher.size() - 1), List.of(script.toString()));
+        return new ReplicaSpec(name, role, data, http, link, flags, javaOptions, replaced);
+    }
+
+    /** Confines the process to cores given as {@code taskset} takes them, such as {@code 0-3}. */
+    public ReplicaSpec withCores(String cores) {
+        List<String> confined = join(List.of("taskset", "-c", cores), launcher);
+        return new ReplicaSpec(name, role, data, http, link, flags, javaOptions, confined);
+    }
+
+    /** Where the process's output goes: beside its data, so that it outlives a wipe. */
+    public Path logFile() {
+        return data.resolveSibling(data.getFileName() + ".log");
+    }
+
+    List<String> command() {
+        List<String> command = new ArrayList<>(launcher);
+        command.addAll(List.of("serve", "--name", name, "--role", role.toString()));
+        command.addAll(List.of("--data", data.toString(), "--http", text(http), "--listen", text(link)));
+        command.addAll(flags);
+        if (!flags.contains("--tls")) {
+            command.add("--insecure");
+        }
+        return command;
+    }
+
+    static String text(InetSocketAddress address) {
+        return address.getAddress().getHostAddress() + ":" + address.getPort();
+    }
+
+    private static List<String> join(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}
