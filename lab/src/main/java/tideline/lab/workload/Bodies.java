@@ -59,13 +59,17 @@ final class Bodies {
         return id('A', number);
     }
 
+    String defectId(int number) {
+        return id('D', number);
+    }
+
     private Edit assetEdit(Op op, int number, List<Field> fields) {
         Merge merge = shape == RecordShape.ALL_KEEP ? Merge.KEEP : Merge.LATEST;
         return new Edit(op, merge, new Key("assets", assetId(number)), fields, List.of());
     }
 
     private Edit defectEdit(Op op, int number, List<Field> fields) {
-        return new Edit(op, Merge.KEEP, new Key("defects", id('D', number)), fields, List.of());
+        return new Edit(op, Merge.KEEP, new Key("defects", defectId(number)), fields, List.of());
     }
 
     private List<Field> reading(RandomGenerator random, long wallMillis) {

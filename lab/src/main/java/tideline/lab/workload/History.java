@@ -102,7 +102,7 @@ public final class History {
         while (!spreading.isEmpty() && spreading.peek().arrivalMillis() <= nowMillis) {
             Spreading arrived = spreading.remove();
             Planned write = arrived.write();
-            arrived.into().spread(write.action(), write.tag(), write.replaces());
+            arrived.into().spread(write.action(), write.tag(), write.stamp(), write.replaces());
         }
         Planned planned = new Planned(action, tag, stamp, kept.replacedBy(action, tag.clock()));
         spreading.add(new Spreading(planned, kept, nowMillis + SPREAD_MILLIS));

@@ -1,6 +1,7 @@
 package tideline.lab.workload;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
@@ -15,11 +16,11 @@ import tideline.record.Replaced;
 final class KeptValues {
     private static final int PATCHED = 1;
     private static final int PUT_ONLY = 2;
-    private static final int PRESENCE = 4;
-    private static final int EVERYTHING = PATCHED | PUT_ONLY | PRESENCE;
+    private static final int EVERYTHING = PATCHED | PUT_ONLY;
 
-    /** What is left of one write, in a list that runs from the newest to the oldest. */
-    private record Held(Tag tag, int parts, @Nullable Held older) {}
+    /** What is left of one write, in a list that runs from the highest stamp down. */
+    private record Held(
+            Tag tag, long stamp, int parts, @Nullable Held older) {}
 
     private final @Nullable Held[] records;
     private final List<List<String>> fieldsByParts;
@@ -32,45 +33,65 @@ final class KeptValues {
         fieldsByParts = List.of(List.of(), patched, putOnly, List.copyOf(both));
     }
 
-    /** What a write would do away with: what is shown, all of its own writer's, and for a delete all there is. */
-    List<Replaced> replacedBy(Action action, long clock) {
+    /** What a write says that it replaces: what other writers' values are shown, or for a delete all there is. */
+    List<Replaced> replacedBy(Action action, long ownClock) {
         List<Replaced> replaced = new ArrayList<>(2);
-        int touched = action.kind() == Kind.DELETE_DEFECT ? EVERYTHING : partsSetBy(action.kind());
-        int shown = touched;
-        for (Held held = records[action.number()]; held != null; held = held.older()) {
-            boolean all = action.kind() == Kind.DELETE_DEFECT || held.tag().clock() == clock;
-            int parts = held.parts() & (all ? touched : shown | PRESENCE);
-            shown &= ~held.parts();
-            if (parts != 0) {
-                replaced.add(new Replaced(held.tag(), fieldsByParts.get(parts & ~PRESENCE), (parts & PRESENCE) != 0));
+        boolean deletes = action.kind() == Kind.DELETE_DEFECT;
+        int unseen = partsTouchedBy(action.kind());
+        for (Held held = records[action.number()]; held != null && unseen != 0; held = held.older()) {
+            int lost = held.parts() & unseen;
+            long clock = held.tag().clock();
+            unseen &= deletes ? EVERYTHING : ~lost;
+            if (lost != 0 && (deletes || clock != ownClock) && !wipes(replaced, clock)) {
+                boolean whole = lost == held.parts() && (deletes || !holdsAnyOf(held.older(), clock));
+                replaced.add(new Replaced(held.tag(), whole ? List.of() : fieldsByParts.get(lost), whole));
             }
         }
+        replaced.sort(Comparator.comparingLong(each -> each.tag().clock()));
         return replaced;
     }
 
     /** Takes note that a write has reached every replica. */
-    void spread(Action action, Tag tag, List<Replaced> replaced) {
+    void spread(Action action, Tag tag, long stamp, List<Replaced> replaced) {
         Held rest = records[action.number()];
         for (Replaced gone : replaced) {
-            int parts = fieldsByParts.indexOf(gone.fields()) | (gone.presence() ? PRESENCE : 0);
-            rest = without(rest, gone.tag(), parts);
+            rest = without(rest, gone.tag(), gone.presence() ? EVERYTHING : fieldsByParts.indexOf(gone.fields()));
         }
-        boolean deletes = action.kind() == Kind.DELETE_DEFECT;
-        records[action.number()] = deletes ? rest : new Held(tag, partsSetBy(action.kind()), rest);
+        if (action.kind() != Kind.DELETE_DEFECT) {
+            int parts = partsTouchedBy(action.kind());
+            rest = with(without(rest, tag, parts), tag, stamp, parts);
+        }
+        records[action.number()] = rest;
     }
 
-    private static int partsSetBy(Kind kind) {
-        return kind == Kind.PUT_DEFECT ? EVERYTHING : PATCHED | PRESENCE;
+    private static int partsTouchedBy(Kind kind) {
+        return kind == Kind.PUT_DEFECT || kind == Kind.DELETE_DEFECT ? EVERYTHING : PATCHED;
     }
 
-    private static @Nullable Held without(@Nullable Held held, Tag tag, int parts) {
+    private static boolean wipes(List<Replaced> replaced, long clock) {
+        return !replaced.isEmpty()
+                && replaced.stream()
+                        .anyMatch(each -> each.presence() && each.tag().clock() == clock);
+    }
+
+    private static boolean holdsAnyOf(@Nullable Held held, long clock) {
+        return held != null && (held.tag().clock() == clock || holdsAnyOf(held.older(), clock));
+    }
+
+    private static Held with(@Nullable Held held, Tag tag, long stamp, int parts) {
+        return held == null || held.stamp() <= stamp
+                ? new Held(tag, stamp, parts, held)
+                : new Held(held.tag(), held.stamp(), held.parts(), with(held.older(), tag, stamp, parts));
+    }
+
+    /** Drops some parts of all that one clock wrote, up to and including a tag. */
+    private static @Nullable Held without(@Nullable Held held, Tag through, int parts) {
         if (held == null) {
             return null;
         }
-        if (held.tag().equals(tag)) {
-            int left = held.parts() & ~parts;
-            return left == 0 ? held.older() : new Held(tag, left, held.older());
-        }
-        return new Held(held.tag(), held.parts(), without(held.older(), tag, parts));
+        boolean hit = held.tag().clock() == through.clock() && held.tag().tick() <= through.tick();
+        int left = hit ? held.parts() & ~parts : held.parts();
+        Held older = without(held.older(), through, parts);
+        return left == 0 ? older : new Held(held.tag(), held.stamp(), left, older);
     }
 }

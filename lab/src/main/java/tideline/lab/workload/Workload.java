@@ -70,6 +70,10 @@ public final class Workload {
         return bodies.assetId(scramble(0, assets));
     }
 
+    public String hottestDefect() {
+        return bodies.defectId(scramble(0, defects()));
+    }
+
     public RecordShape shape() {
         return shape;
     }

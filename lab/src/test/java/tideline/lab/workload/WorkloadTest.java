@@ -19,8 +19,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.Key;
 import tideline.record.Replaced;
 import tideline.record.Write;
+import tideline.record.merge.Origin;
+import tideline.record.merge.RecordState;
 
 class WorkloadTest {
     private static final int WRITES = 200_000;
@@ -83,6 +86,27 @@ class WorkloadTest {
     }
 
     @Test
+    void writesNameTheValuesThatARealOriginWouldHaveNamed() {
+        List<Write> writes = history().subList(0, 60_000);
+        Map<Key, RecordState> spread = new HashMap<>();
+        int arrived = 0;
+        int differing = 0;
+        for (int i = 0; i < writes.size(); i++) {
+            for (; arrived / 30 + 250 <= i / 30; arrived++) {
+                spread.merge(writes.get(arrived).key(), RecordState.of(writes.get(arrived)), RecordState::merge);
+            }
+            Write write = writes.get(i);
+            String writer = lineage.writerOf(write.tag().clock());
+            Origin origin = new Origin(lineage, writer, key -> spread.getOrDefault(key, RecordState.EMPTY));
+            Edit edit = new Edit(write.op(), write.merge(), write.key(), write.fields(), List.of());
+            Write real = origin.prepare(List.of(edit), write.tag(), 0, 0).getFirst();
+            differing += tagsReplacedBy(real).equals(tagsReplacedBy(write)) ? 0 : 1;
+        }
+        // The two may rank equal stamps differently.
+        assertTrue(differing < 90, differing + " of about 9,000 differ");
+    }
+
+    @Test
     void aRestartOpensAClockThatNamesTheLastOne() {
         History history = new History(workload, 3, lineage, START_MILLIS);
         Tag before = history.restartEveryWriter().get().getFirst().tag();
@@ -120,6 +144,10 @@ class WorkloadTest {
         return new History(workload, Workload.WRITERS, lineage, START_MILLIS)
                 .next(WRITES)
                 .get();
+    }
+
+    private static List<Tag> tagsReplacedBy(Write write) {
+        return write.replaces().stream().map(Replaced::tag).toList();
     }
 
     private static double share(long count) {

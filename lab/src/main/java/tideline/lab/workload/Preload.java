@@ -1,0 +1,41 @@
+package tideline.lab.workload;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import tideline.clock.Clock;
+import tideline.clock.Lineage;
+import tideline.clock.Stamps;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Write;
+
+/** The writes with which one importer loaded every asset, in order of id, before the fleet began. */
+public final class Preload {
+    private static final int ASSETS_PER_MILLISECOND = 100;
+
+    private final Workload workload;
+    private final long clock;
+    private final long startMillis;
+
+    /** @param lineage learns the importer's clock */
+    public Preload(Workload workload, Lineage lineage, long endMillis) {
+        this.workload = workload;
+        this.clock = workload.random(Long.MAX_VALUE).nextLong();
+        this.startMillis = endMillis - Math.ceilDiv(workload.assets(), ASSETS_PER_MILLISECOND);
+        lineage.add(new Clock(clock, "importer", List.of()));
+    }
+
+    /** The puts of so many assets from {@code first} on, to be made on any thread. */
+    public Supplier<List<Write>> assets(int first, int count) {
+        return () -> IntStream.range(first, first + count).mapToObj(this::put).toList();
+    }
+
+    private Write put(int asset) {
+        long millis = startMillis + asset / ASSETS_PER_MILLISECOND;
+        long stamp = Stamps.next(0, millis) + asset % ASSETS_PER_MILLISECOND;
+        Edit edit = workload.preloaded(asset, millis);
+        return new Write(
+                new Tag(clock, asset + 1L), stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), List.of());
+    }
+}
