@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
+import tideline.clock.Coverage;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -60,14 +61,34 @@ public final class Entries {
         }
     }
 
+    /** Appends those of the entries that a replica needs if it already holds some writes. */
+    public static void appendLacking(byte[] bytes, int offset, int length, Coverage held, ByteWriter out) {
+        for (ByteReader in = new ByteReader(bytes, offset, length); in.remaining() > 0; ) {
+            int from = in.position();
+            if (!Entry.read(bytes, in).isKnownTo(held)) {
+                out.raw(bytes, from, in.position() - from);
+            }
+        }
+    }
+
+    /** The size of the fewest first entries that reach {@code wantedSize}, or of them all. */
+    public static int firstEntries(byte[] bytes, int offset, int length, int wantedSize) {
+        if (length <= wantedSize) {
+            return length;
+        }
+        ByteReader in = new ByteReader(bytes, offset, length);
+        while (in.position() - offset < wantedSize) {
+            Entry.read(bytes, in);
+        }
+        return in.position() - offset;
+    }
+
     static void read(byte[] bytes, int offset, int length, List<Version> versions, List<Removal> removals) {
         ByteReader in = new ByteReader(bytes, offset, length);
         while (in.remaining() > 0) {
-            int kind = in.oneByte();
-            if (kind == Removal.KIND) {
-                removals.add(Removal.read(bytes, in));
-            } else {
-                versions.add(Version.read(kind, bytes, in));
+            switch (Entry.read(bytes, in)) {
+                case Version version -> versions.add(version);
+                case Removal removal -> removals.add(removal);
             }
         }
     }

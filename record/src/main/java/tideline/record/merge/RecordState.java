@@ -47,14 +47,8 @@ public record RecordState(byte[] bytes) {
 
     /** The part that a replica which holds these writes still needs, to know all that this state does. */
     public RecordState lacking(Coverage held) {
-        List<Version> versions = new ArrayList<>();
-        List<Removal> removals = new ArrayList<>();
-        Entries.read(bytes, 0, bytes.length, versions, removals);
-        versions.removeIf(version -> held.covers(version.clock(), version.tick()));
-        removals.removeIf(removal -> held.covers(removal.removerClock(), removal.removerTick()));
         ByteWriter out = new ByteWriter();
-        versions.forEach(version -> version.writeTo(out));
-        removals.forEach(removal -> removal.writeTo(out));
+        Entries.appendLacking(bytes, 0, bytes.length, held, out);
         return new RecordState(out.toBytes());
     }
 

@@ -2,6 +2,7 @@ package tideline.record.merge;
 
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
+import tideline.clock.Coverage;
 
 /**
  * Says that a clock's values are gone, up to and including a tick. A record needs at most one for each clock and
@@ -14,7 +15,8 @@ import tideline.clock.ByteWriter;
  *
  * @param field none for every field, and the claim that the record exists
  */
-record Removal(long clock, long tick, long removerClock, long removerTick, Slice field) implements Comparable<Removal> {
+record Removal(long clock, long tick, long removerClock, long removerTick, Slice field)
+        implements Entry, Comparable<Removal> {
     static final int KIND = 3;
 
     static Removal read(byte[] bytes, ByteReader in) {
@@ -24,6 +26,11 @@ record Removal(long clock, long tick, long removerClock, long removerTick, Slice
     void writeTo(ByteWriter out) {
         out.oneByte(KIND).fixedLong(clock).varLong(tick).fixedLong(removerClock).varLong(removerTick);
         field.writeTo(out);
+    }
+
+    @Override
+    public boolean isKnownTo(Coverage held) {
+        return held.covers(removerClock, removerTick);
     }
 
     @Override

@@ -70,7 +70,7 @@ record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
         return hash;
     }
 
-    private int contentFrom() {
+    int contentFrom() {
         int at = from;
         while (bytes[at] < 0) {
             at++;

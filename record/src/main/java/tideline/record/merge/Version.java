@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
+import tideline.clock.Coverage;
 import tideline.clock.Tag;
 
 /**
@@ -13,7 +14,8 @@ import tideline.clock.Tag;
  *
  * Names lie together so that two writes to the same fields are recognised by one comparison.
  */
-record Version(int kind, long stamp, long clock, long tick, Slice names, Slice values) implements Comparable<Version> {
+record Version(int kind, long stamp, long clock, long tick, Slice names, Slice values)
+        implements Entry, Comparable<Version> {
     static final int KEEP = 0;
 
     /** Hides everything older in its fields. */
@@ -70,6 +72,11 @@ record Version(int kind, long stamp, long clock, long tick, Slice names, Slice v
 
     Tag tag() {
         return new Tag(clock, tick);
+    }
+
+    @Override
+    public boolean isKnownTo(Coverage held) {
+        return held.covers(clock, tick);
     }
 
     @Override

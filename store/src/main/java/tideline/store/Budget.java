@@ -1,0 +1,22 @@
+package tideline.store;
+
+/**
+ * How much heap the runs may take.
+ *
+ * @param flushBytes a flush starts when the fresh runs reach this
+ * @param backlogBytes remote writes wait for a flush while all runs exceed this, and local writes at twice this
+ * @param pageBytes how much of a snapshot goes into one chunk, before compression
+ */
+record Budget(long flushBytes, long backlogBytes, int pageBytes) {
+    private static final long MIB = 1 << 20;
+
+    static Budget forHeap(long heapBytes) {
+        return new Budget(
+                Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 6, 8 * MIB, 512 * MIB), 2 << 20);
+    }
+
+    /** Small enough that one batch cannot take the runs to where local writes would wait. */
+    long batchBytes() {
+        return backlogBytes / 4;
+    }
+}

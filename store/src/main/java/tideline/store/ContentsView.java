@@ -1,0 +1,123 @@
+package tideline.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.record.Key;
+import tideline.record.Merged;
+import tideline.record.merge.RecordState;
+import tideline.store.rocks.DiskCursor;
+import tideline.store.run.Cursor;
+import tideline.store.run.Keys;
+import tideline.store.run.MergedCursor;
+import tideline.store.run.Run;
+
+/** Reads the disk and the runs on the heap as one. Owns a share of the disk's edition. */
+final class ContentsView implements View {
+    private final Contents contents;
+    private final List<Run> runs;
+    private final List<DiskCursor> cursors = new ArrayList<>();
+    private boolean closed;
+
+    ContentsView(Contents contents) {
+        this.contents = contents;
+        this.runs = contents.runs();
+    }
+
+    @Override
+    public ClockMap applied() {
+        return contents.applied().map();
+    }
+
+    @Override
+    public @Nullable Merged get(Key key) {
+        return state(key).visible(key);
+    }
+
+    @Override
+    public Iterator<Merged> scan(String collection, String idPrefix, String afterId) {
+        byte[] prefix = Keys.of(collection, idPrefix);
+        byte[] after = Keys.after(new Key(collection, afterId));
+        return new Records(
+                rows(Arrays.compareUnsigned(after, prefix) > 0 && !afterId.isEmpty() ? after : prefix), prefix);
+    }
+
+    @Override
+    public Iterator<Merged> all(@Nullable Key after) {
+        return new Records(rows(after == null ? Keys.first() : Keys.after(after)), new byte[0]);
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            cursors.forEach(DiskCursor::close);
+            contents.disk().release();
+        }
+    }
+
+    long highestStamp() {
+        return contents.applied().highestStamp();
+    }
+
+    RecordState state(Key key) {
+        requireOpen();
+        byte[] rowKey = Keys.of(key);
+        ByteWriter entries = new ByteWriter(256);
+        for (Run run : runs) {
+            run.appendState(rowKey, entries);
+        }
+        byte[] onDisk = contents.disk().get(rowKey);
+        return new RecordState((onDisk == null ? entries : entries.raw(onDisk)).toBytes());
+    }
+
+    Cursor rows(byte[] from) {
+        requireOpen();
+        DiskCursor onDisk = contents.disk().cursor(from);
+        cursors.add(onDisk);
+        List<Cursor> inputs = new ArrayList<>(List.of(onDisk));
+        runs.forEach(run -> inputs.add(run.cursor(from, null)));
+        return runs.isEmpty() ? onDisk : new MergedCursor(inputs);
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("the view is closed");
+        }
+    }
+
+    /** The records that exist, among the rows whose keys start with a prefix. */
+    private static final class Records implements Iterator<Merged> {
+        private final Cursor rows;
+        private final byte[] prefix;
+        private @Nullable Merged next;
+
+        Records(Cursor rows, byte[] prefix) {
+            this.rows = rows;
+            this.prefix = prefix;
+        }
+
+        @Override
+        public boolean hasNext() {
+            while (next == null && rows.next() && rows.keyStartsWith(prefix)) {
+                next = rows.state().visible(rows.key());
+            }
+            return next != null;
+        }
+
+        @Override
+        public Merged next() {
+            Merged found = hasNext() ? next : null;
+            if (found == null) {
+                throw new NoSuchElementException();
+            }
+            next = null;
+            return found;
+        }
+    }
+}

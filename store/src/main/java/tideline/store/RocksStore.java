@@ -1,0 +1,128 @@
+package tideline.store;
+
+import java.nio.file.Path;
+import java.util.List;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.Spans;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.merge.Origin;
+import tideline.store.rocks.Database;
+import tideline.store.rocks.Staging;
+import tideline.store.run.Fold;
+import tideline.store.run.Keys;
+import tideline.store.snapshot.ChunkMaker;
+import tideline.store.snapshot.ChunkTaker;
+
+/**
+ * A store in RocksDB, with one row to a record. Every write, local or remote, alone or among millions, goes one way:
+ * it is folded into a sorted run on the heap, where readers see it at once, and later ingested as part of a file.
+ */
+public final class RocksStore implements Store {
+    private final Lineage lineage;
+    private final Budget budget;
+    private final Tiers tiers;
+    private final Flusher flusher;
+
+    RocksStore(Path folder, Lineage lineage, Budget budget) {
+        this.lineage = lineage;
+        this.budget = budget;
+        this.tiers = new Tiers(Database.open(folder), lineage);
+        this.flusher = new Flusher(tiers::flush);
+    }
+
+    /** Opens the store in a folder, or makes an empty one there. */
+    public static RocksStore open(Path folder, Lineage lineage) {
+        return new RocksStore(
+                folder, lineage, Budget.forHeap(Runtime.getRuntime().maxMemory()));
+    }
+
+    @Override
+    public ClockMap applied() {
+        return tiers.contents().applied().map();
+    }
+
+    @Override
+    public ClockMap flushed() {
+        return tiers.contents().flushed().map();
+    }
+
+    @Override
+    public View view() {
+        return tiers.view();
+    }
+
+    @Override
+    public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
+        // Here and not in applyLocal, since a write can still be refused before it is logged.
+        makeRoom(2 * budget.backlogBytes());
+        try (ContentsView view = tiers.view()) {
+            return new Origin(lineage, writer, view::state).prepare(edits, first, view.highestStamp(), wallMillis);
+        }
+    }
+
+    @Override
+    public void applyLocal(List<Write> writes, List<Spans> spans) {
+        long highestStamp = writes.stream().mapToLong(Write::stamp).max().orElse(0);
+        tiers.add(List.of(Fold.writes(writes)), applied -> applied.advance(spans, highestStamp));
+        flushIfDue();
+    }
+
+    @Override
+    public void apply(List<Block> blocks) {
+        makeRoom(budget.backlogBytes());
+        List<Spans> spans = blocks.stream().map(Block::spans).toList();
+        long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
+        tiers.add(Fold.blocks(blocks), applied -> applied.advance(spans, highestStamp));
+        flushIfDue();
+    }
+
+    @Override
+    public long batchLimitBytes() {
+        return budget.batchBytes();
+    }
+
+    @Override
+    public void flush() {
+        tiers.flush();
+    }
+
+    @Override
+    public SnapshotReader readSnapshot(ClockMap base) {
+        // The view lives long, and would keep a backlog's runs on the heap all that time.
+        if (tiers.contents().heapBytes() > budget.flushBytes()) {
+            tiers.flush();
+        }
+        ContentsView view = tiers.view();
+        return new ChunkMaker(
+                view, view.highestStamp(), view.rows(Keys.first()), new Coverage(lineage, base), budget.pageBytes());
+    }
+
+    @Override
+    public SnapshotInstaller installSnapshot(ClockMap map) {
+        Staging staging = tiers.stage();
+        return new ChunkTaker(map, lineage, staging, stamp -> tiers.install(staging, new Applied(map, stamp)));
+    }
+
+    /** Does not flush, since the log has everything. */
+    @Override
+    public void close() {
+        flusher.close();
+        tiers.close();
+    }
+
+    private void makeRoom(long limitBytes) {
+        flusher.requireHealthy();
+        tiers.flushWhileAbove(limitBytes);
+    }
+
+    private void flushIfDue() {
+        if (tiers.contents().freshBytes() >= budget.flushBytes()) {
+            flusher.request();
+        }
+    }
+}

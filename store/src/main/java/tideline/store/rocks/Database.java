@@ -1,0 +1,84 @@
+package tideline.store.rocks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Rows on disk, and a label that says which writes they add up to. The two change together or not at all. */
+public final class Database implements AutoCloseable {
+    static final byte[] LABEL_KEY = {0};
+
+    private final Tuning tuning;
+    private final RocksDB db;
+    private final Path stagingFolder;
+    private final AtomicLong stagedFiles = new AtomicLong();
+    private final Shared shared;
+
+    private Database(Tuning tuning, RocksDB db, Path stagingFolder) {
+        this.tuning = tuning;
+        this.db = db;
+        this.stagingFolder = stagingFolder;
+        this.shared = new Shared(() -> {
+            db.close();
+            tuning.close();
+        });
+    }
+
+    public static Database open(Path folder) {
+        RocksDB.loadLibrary();
+        Path stagingFolder = folder.resolve("staging");
+        Tuning tuning = new Tuning();
+        try {
+            Files.createDirectories(stagingFolder);
+            Database database = new Database(tuning, RocksDB.open(tuning.options(), folder.toString()), stagingFolder);
+            try (Stream<Path> leftovers = Files.list(stagingFolder)) {
+                leftovers.forEach(Staging::discard);
+            }
+            return database;
+        } catch (RocksDBException e) {
+            tuning.close();
+            throw Failures.of(e);
+        } catch (IOException e) {
+            throw Failures.of(e);
+        }
+    }
+
+    /** The rows as they are now. */
+    public Edition edition() {
+        shared.retain();
+        return new Edition(db, shared);
+    }
+
+    public Staging stage() {
+        shared.retain();
+        return new Staging(
+                tuning.options(), () -> stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst"), shared);
+    }
+
+    /** Merges in the staged rows and replaces the label, durably and at one instant. For one thread at a time. */
+    public void ingest(Staging staging, byte[] label) {
+        try (Staging labelStaging = stage();
+                IngestExternalFileOptions options = new IngestExternalFileOptions()) {
+            // The label has a file to itself. Inside another, it would make that one overlap all that sorts between.
+            labelStaging.writeValue(LABEL_KEY, label);
+            List<String> files = Stream.concat(labelStaging.files(), staging.files())
+                    .map(Path::toString)
+                    .toList();
+            db.ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
+    }
+
+    /** The folder is released once every edition and staging is closed too. */
+    @Override
+    public void close() {
+        shared.release();
+    }
+}

@@ -1,0 +1,30 @@
+package tideline.store.rocks;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import tideline.record.DiskFullException;
+import tideline.store.StoreDamagedException;
+
+/** Sorts RocksDB's failures by what the caller can do about them. */
+final class Failures {
+    private Failures() {}
+
+    static RuntimeException of(RocksDBException failure) {
+        Status status = failure.getStatus();
+        if (status != null && status.getCode() == Status.Code.Corruption) {
+            return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure);
+        }
+        return status != null && status.getSubCode() == Status.SubCode.NoSpace
+                ? new DiskFullException("no room for the store", failure)
+                : of(new IOException(failure.getMessage(), failure));
+    }
+
+    static RuntimeException of(IOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.contains("No space left") || message.contains("quota exceeded")
+                ? new DiskFullException("no room for the store", failure)
+                : new UncheckedIOException(failure);
+    }
+}

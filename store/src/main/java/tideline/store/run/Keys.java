@@ -1,0 +1,52 @@
+package tideline.store.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import tideline.record.Key;
+import tideline.record.block.Syntax;
+
+/** A row's key is the collection, a zero byte and the id, so that byte order is order of collection and then id. */
+public final class Keys {
+    /** Sorts before every record's key, and after the one that the store keeps for itself. */
+    private static final byte FIRST = 1;
+
+    private Keys() {}
+
+    public static byte[] of(Key key) {
+        return of(key.collection(), key.id());
+    }
+
+    public static byte[] of(String collection, String id) {
+        return (collection + '\0' + id).getBytes(UTF_8);
+    }
+
+    public static byte[] first() {
+        return new byte[] {FIRST};
+    }
+
+    /** The lowest key above a record's. */
+    public static byte[] after(Key key) {
+        return of(key.collection(), key.id() + '\0');
+    }
+
+    /** Whether a client could have named this record. */
+    public static boolean isLegal(byte[] bytes, int from, int to) {
+        int zero = from;
+        while (zero < to && bytes[zero] != 0) {
+            zero++;
+        }
+        int idSize = to - zero - 1;
+        return idSize > 0
+                && idSize <= Key.MAX_ID_BYTES
+                && Syntax.isUtf8(bytes, zero + 1, idSize)
+                && Key.isCollection(new String(bytes, from, zero - from, UTF_8));
+    }
+
+    public static Key parse(byte[] bytes, int from, int to) {
+        int zero = from;
+        while (bytes[zero] != 0) {
+            zero++;
+        }
+        return new Key(new String(bytes, from, zero - from, UTF_8), new String(bytes, zero + 1, to - zero - 1, UTF_8));
+    }
+}

@@ -1,0 +1,90 @@
+package tideline.store.run;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+import tideline.record.merge.Entries;
+
+/** Walks several cursors as one, and merges the rows that share a key. A tournament tree picks the lowest key. */
+public final class MergedCursor extends Cursor {
+    /** Null once exhausted. */
+    private final @Nullable Cursor[] inputs;
+
+    /** The input that lost at each node, and the overall winner at 0. Input i is the leaf {@code inputs.length + i}. */
+    private final int[] losers;
+
+    private final ByteWriter joined = new ByteWriter(256);
+    private final ByteWriter reduced = new ByteWriter(256);
+
+    public MergedCursor(List<Cursor> cursors) {
+        inputs = new Cursor[Math.max(1, cursors.size())];
+        losers = new int[inputs.length];
+        for (int i = 0; i < cursors.size(); i++) {
+            inputs[i] = cursors.get(i).next() ? cursors.get(i) : null;
+        }
+        losers[0] = play(1);
+    }
+
+    @Override
+    public boolean next() {
+        Cursor lowest = inputs[losers[0]];
+        if (lowest == null) {
+            return false;
+        }
+        int keySize = lowest.keySize();
+        joined.clear();
+        joined.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
+        int firstRowSize = joined.size();
+        for (lowest = advance(lowest); lowest != null && hasJoinedKey(lowest, keySize); lowest = advance(lowest)) {
+            joined.raw(lowest.bytes(), lowest.stateFrom(), lowest.stateSize());
+        }
+        ByteWriter row = joined;
+        if (joined.size() > firstRowSize) {
+            reduced.clear();
+            row = reduced.raw(joined.buffer(), 0, keySize);
+            Entries.reduce(joined.buffer(), keySize, joined.size() - keySize, row);
+        }
+        show(row.buffer(), 0, keySize, row.size());
+        return true;
+    }
+
+    private boolean hasJoinedKey(Cursor row, int keySize) {
+        return Arrays.equals(joined.buffer(), 0, keySize, row.bytes(), row.keyFrom(), row.stateFrom());
+    }
+
+    /** Steps the winning input, and returns the new winner. */
+    private @Nullable Cursor advance(Cursor winning) {
+        int winner = losers[0];
+        if (!winning.next()) {
+            inputs[winner] = null;
+        }
+        for (int node = (inputs.length + winner) / 2; node > 0; node /= 2) {
+            int rival = losers[node];
+            if (beats(rival, winner)) {
+                losers[node] = winner;
+                winner = rival;
+            }
+        }
+        losers[0] = winner;
+        return inputs[winner];
+    }
+
+    /** Fills in the tree below a node, and returns its winner. */
+    private int play(int node) {
+        if (node >= inputs.length) {
+            return node - inputs.length;
+        }
+        int left = play(2 * node);
+        int right = play(2 * node + 1);
+        boolean leftWins = beats(left, right);
+        losers[node] = leftWins ? right : left;
+        return leftWins ? left : right;
+    }
+
+    private boolean beats(int one, int other) {
+        Cursor first = inputs[one];
+        Cursor second = inputs[other];
+        return first != null && (second == null || first.compareKeyTo(second) < 0);
+    }
+}

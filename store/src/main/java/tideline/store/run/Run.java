@@ -1,0 +1,91 @@
+package tideline.store.run;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+
+/** Immutable rows with distinct keys, in order. Two arrays hold them all, so the collector has nothing to trace. */
+public final class Run {
+    private final byte[] bytes;
+
+    /** Where each row's key and state start, and then where the last row ends. */
+    private final int[] bounds;
+
+    Run(byte[] bytes, int[] bounds) {
+        this.bytes = bytes;
+        this.bounds = bounds;
+    }
+
+    public static Run merge(List<Run> runs) {
+        Rows rows = new Rows(runs.stream().mapToInt(run -> run.bytes.length).sum());
+        Cursor merged = new MergedCursor(runs.stream().map(Run::cursor).toList());
+        while (merged.next()) {
+            rows.add(merged);
+        }
+        return rows.alreadySorted();
+    }
+
+    public int size() {
+        return bounds.length / 2;
+    }
+
+    public long sizeBytes() {
+        return bytes.length + (long) Integer.BYTES * bounds.length;
+    }
+
+    public byte[] keyAt(int row) {
+        return Arrays.copyOfRange(bytes, bounds[2 * row], bounds[2 * row + 1]);
+    }
+
+    /** Appends the entries that this run has for a key, if any. */
+    public void appendState(byte[] key, ByteWriter out) {
+        int row = firstAtOrAfter(key);
+        if (row < size() && compare(row, key) == 0) {
+            out.raw(bytes, bounds[2 * row + 1], bounds[2 * row + 2] - bounds[2 * row + 1]);
+        }
+    }
+
+    public Cursor cursor() {
+        return cursor(0, size());
+    }
+
+    /** @param until exclusive; null for no limit */
+    public Cursor cursor(byte[] from, byte @Nullable [] until) {
+        return cursor(firstAtOrAfter(from), until == null ? size() : firstAtOrAfter(until));
+    }
+
+    private Cursor cursor(int fromRow, int untilRow) {
+        return new Cursor() {
+            private int row = fromRow;
+
+            @Override
+            public boolean next() {
+                if (row >= untilRow) {
+                    return false;
+                }
+                show(bytes, bounds[2 * row], bounds[2 * row + 1], bounds[2 * row + 2]);
+                row++;
+                return true;
+            }
+        };
+    }
+
+    private int firstAtOrAfter(byte[] key) {
+        int low = 0;
+        int high = size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (compare(middle, key) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private int compare(int row, byte[] key) {
+        return Arrays.compareUnsigned(bytes, bounds[2 * row], bounds[2 * row + 1], key, 0, key.length);
+    }
+}

@@ -1,0 +1,78 @@
+package tideline.store.snapshot;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.util.zip.CRC32C;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.MalformedException;
+
+/**
+ * One piece of a snapshot, as it travels.
+ *
+ * <pre>format (1) | kind (1) | snapshot (8) | number | payload | CRC-32C of all that (4)</pre>
+ *
+ * @param snapshot random, so that the chunks of two snapshots are never taken for one
+ * @param number counts from 0, so that none is lost or repeated
+ */
+record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
+    /** The most that a payload may unpack to. One write always fits. */
+    static final int MAX_RAW_BYTES = 32 << 20;
+
+    private static final int FORMAT = 1;
+    private static final int ZSTD_LEVEL = 1;
+
+    enum Kind {
+        CLOCKS,
+        ROWS,
+        /** Rows of which the first has the same key as the last of the chunk before. */
+        MORE_OF_A_ROW,
+        END
+    }
+
+    static Chunk parse(byte[] bytes) {
+        int end = bytes.length - Integer.BYTES;
+        MalformedException.unless(end > 0, "chunk is too short");
+        MalformedException.unless(
+                new ByteReader(bytes, end, Integer.BYTES).fixedInt() == checksum(bytes, end), "bad chunk checksum");
+        ByteReader in = new ByteReader(bytes, 0, end);
+        MalformedException.unless(in.oneByte() == FORMAT, "unknown snapshot format");
+        Kind kind = Kind.values()[(int) in.upTo(Kind.END.ordinal())];
+        return new Chunk(kind, in.fixedLong(), in.varLong(), in.raw(in.remaining()));
+    }
+
+    byte[] toBytes() {
+        ByteWriter out = new ByteWriter(payload.length + 32);
+        out.oneByte(FORMAT)
+                .oneByte(kind.ordinal())
+                .fixedLong(snapshot)
+                .varLong(number)
+                .raw(payload);
+        return out.fixedInt(checksum(out.buffer(), out.size())).toBytes();
+    }
+
+    static byte[] pack(ByteWriter raw) {
+        return new ByteWriter()
+                .varLong(raw.size())
+                .raw(Zstd.compress(raw.toBytes(), ZSTD_LEVEL))
+                .toBytes();
+    }
+
+    static byte[] unpack(byte[] payload) {
+        ByteReader in = new ByteReader(payload);
+        byte[] raw = new byte[(int) in.upTo(MAX_RAW_BYTES)];
+        try {
+            long size = Zstd.decompressByteArray(raw, 0, raw.length, payload, in.position(), in.remaining());
+            MalformedException.unless(size == raw.length, "chunk is not the size that it claims");
+            return raw;
+        } catch (ZstdException e) {
+            throw new MalformedException("chunk does not decompress", e);
+        }
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,54 @@
+package tideline.store;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+
+/** Edits of every kind to very few records and fields, so that nearly every one meets another. */
+final class RandomEdits {
+    /** In export order. */
+    static final List<Key> KEYS =
+            List.of(new Key("a", "x"), new Key("a", "x\0"), new Key("a", "é/long-enough-to-sort"), new Key("a-b", "x"));
+
+    private static final List<String> NAMES = List.of("", "p", "q", "ß");
+    private static final List<String> ODD_VALUES = List.of(
+            "null", "-0", "1.50", "-0.000001", "1e400", "\"é\"", "{\"a\":[]}", "123456789012345678901234567890");
+
+    private RandomEdits() {}
+
+    static Edit next(Random random, Function<Key, Merged> shown) {
+        Key key = KEYS.get(Math.min(random.nextInt(KEYS.size()), random.nextInt(KEYS.size())));
+        Op op = random.nextInt(10) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
+        List<Field> fields = new ArrayList<>();
+        for (String name : NAMES) {
+            if (op != Op.DELETE && random.nextBoolean()) {
+                fields.add(
+                        op == Op.PATCH && random.nextInt(5) == 0 ? Field.removal(name) : Field.of(name, value(random)));
+            }
+        }
+        Collections.shuffle(fields, random);
+        Merged record = shown.apply(key);
+        List<Tag> resolves = record == null
+                ? List.of()
+                : record.conflicts().stream()
+                        .map(Merged.Conflict::tag)
+                        .filter(_ -> random.nextInt(4) == 0)
+                        .toList();
+        return new Edit(op, random.nextInt(5) == 0 ? Merge.LATEST : Merge.KEEP, key, fields, resolves);
+    }
+
+    private static String value(Random random) {
+        return random.nextInt(4) == 0
+                ? ODD_VALUES.get(random.nextInt(ODD_VALUES.size()))
+                : Integer.toString(random.nextInt(-1000, 1000));
+    }
+}

@@ -1,0 +1,140 @@
+package tideline.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.Spans;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+
+/** A real store with as little around it as will drive it: a clock, and a list for a log. */
+final class TestReplica implements AutoCloseable {
+    /** Flushes only when told to, and cuts snapshots into many chunks. */
+    static final Budget SMALL_PAGES = new Budget(1 << 30, 1 << 30, 100);
+
+    static final Budget ORDINARY = Budget.forHeap(1 << 30);
+
+    final String name;
+    final Path folder;
+    final Lineage lineage = new Lineage();
+
+    /** Every write held, in an order in which they may be delivered. */
+    final List<Write> log = new ArrayList<>();
+
+    RocksStore store;
+    private final Budget budget;
+    private Tag next;
+
+    TestReplica(String name, Path folder, Budget budget) {
+        this.name = name;
+        this.folder = folder;
+        this.budget = budget;
+        store = new RocksStore(folder, lineage, budget);
+        startClock(ThreadLocalRandom.current().nextLong());
+    }
+
+    static Edit put(String id, String field, String json) {
+        return new Edit(Op.PUT, Merge.KEEP, key(id), List.of(Field.of(field, json)), List.of());
+    }
+
+    static Key key(String id) {
+        return new Key("things", id);
+    }
+
+    static List<Merged> export(Store store) {
+        List<Merged> records = new ArrayList<>();
+        try (View view = store.view()) {
+            view.all(null).forEachRemaining(records::add);
+        }
+        return records;
+    }
+
+    static void deleteTree(Path folder) {
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void startClock(long id) {
+        next = new Tag(id, 1);
+    }
+
+    List<Write> write(List<Edit> edits, long wallMillis) {
+        List<Write> writes = store.prepare(edits, name, next, wallMillis);
+        if (next.tick() == 1) {
+            lineage.add(new Clock(
+                    next.clock(), name, store.applied().writtenBy(name, lineage).heads()));
+        }
+        next = new Tag(next.clock(), next.tick() + writes.size());
+        log.addAll(writes);
+        store.applyLocal(
+                writes, List.of(Spans.of(writes.stream().map(Write::tag).toList(), lineage::require)));
+        return writes;
+    }
+
+    /** What another replica has and this one lacks, in the other's order. */
+    List<Write> missingFrom(TestReplica source) {
+        Coverage held = new Coverage(lineage, store.applied());
+        return source.log.stream().filter(write -> !held.covers(write.tag())).toList();
+    }
+
+    void receive(List<Write> writes, Lineage theirs) {
+        List<Block> blocks = Blocks.encode(writes, theirs);
+        blocks.forEach(block -> block.spans().openings().forEach(lineage::add));
+        store.apply(blocks);
+        log.addAll(writes);
+    }
+
+    List<byte[]> snapshot(ClockMap base) {
+        List<byte[]> chunks = new ArrayList<>();
+        try (SnapshotReader reader = store.readSnapshot(base)) {
+            for (byte[] chunk = reader.nextChunk(); chunk != null; chunk = reader.nextChunk()) {
+                chunks.add(chunk);
+            }
+        }
+        return chunks;
+    }
+
+    void installFrom(TestReplica source, ClockMap base) {
+        List<Write> missing = missingFrom(source);
+        try (SnapshotInstaller installer = store.installSnapshot(source.store.applied())) {
+            source.snapshot(base).forEach(installer::add);
+            installer.install();
+        }
+        log.addAll(missing);
+    }
+
+    /** Loses all that was not flushed, and replays the log. */
+    void crash() {
+        store.close();
+        store = new RocksStore(folder, lineage, budget);
+        store.apply(Blocks.encode(missingFrom(this), lineage));
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}
