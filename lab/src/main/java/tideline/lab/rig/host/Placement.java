@@ -1,0 +1,66 @@
+package tideline.lab.rig.host;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.rig.scenario.Layout;
+import tideline.lab.rig.scenario.Scenario;
+
+/**
+ * Where the replicas of a run are. The hosts agree on it without talking: a host's n-th replica listens for links on
+ * {@code firstPort + 2n}, and for its clients, on loopback, on the port after that.
+ *
+ * @param hosts the name or address of every host
+ * @param index which of them this is, from 0
+ * @param data the folder for this host's replicas
+ * @param launcher the {@code bin/tideline} that runs them
+ */
+public record Placement(List<String> hosts, int index, int firstPort, Path data, Path launcher) {
+    public Placement {
+        Objects.checkIndex(index, hosts.size());
+    }
+
+    String name() {
+        return "host-" + index;
+    }
+
+    /** This host's replicas, wired but not started. */
+    List<Member> members(Scenario scenario) throws IOException {
+        List<List<String>> shares = scenario.layout().shareOut(hosts.size());
+        Map<String, InetSocketAddress> addresses = new HashMap<>();
+        for (int host = 0; host < hosts.size(); host++) {
+            List<String> share = shares.get(host);
+            for (int slot = 0; slot < share.size(); slot++) {
+                addresses.put(share.get(slot), new InetSocketAddress(hosts.get(host), firstPort + 2 * slot));
+            }
+        }
+        List<Member> members = new ArrayList<>();
+        for (String name : shares.get(index)) {
+            List<Wire> wires = new ArrayList<>();
+            for (String peer : scenario.layout().peersOf(name)) {
+                wires.add(new Wire(name, peer, LinkProxy.to(Objects.requireNonNull(addresses.get(peer)))));
+            }
+            int port = Objects.requireNonNull(addresses.get(name)).getPort();
+            members.add(new Member(new ReplicaProcess(spec(name, port, wires, scenario)), wires));
+        }
+        return members;
+    }
+
+    private ReplicaSpec spec(String name, int port, List<Wire> wires, Scenario scenario) {
+        InetSocketAddress link =
+                hosts.size() == 1 ? ReplicaSpec.loopback(port) : new InetSocketAddress("0.0.0.0", port);
+        return ReplicaSpec.at(name, Layout.role(name), data.resolve(name), ReplicaSpec.loopback(port + 1), link)
+                .withLauncher(launcher)
+                .withPeers(wires.stream().map(wire -> wire.proxy().address()).toList())
+                .withFlags(scenario.serveFlags().toArray(String[]::new))
+                .withJavaOptions(scenario.javaOptions().toArray(String[]::new));
+    }
+}

@@ -1,0 +1,99 @@
+package tideline.lab.rig.host;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import tideline.lab.fleet.Direction;
+import tideline.lab.fleet.Usage;
+import tideline.lab.rig.history.Entry.Footprint;
+import tideline.lab.rig.history.Entry.Received;
+import tideline.lab.rig.history.Entry.Sampled;
+import tideline.lab.rig.history.Entry.Served;
+
+/** Takes down what one replica costs, adding up its counters across restarts. */
+final class Sampler {
+    private record Counts(long cpuMillis, Received received) {
+        static final Counts ZERO = new Counts(0, Received.NOTHING);
+
+        Counts plus(Counts other) {
+            return new Counts(cpuMillis + other.cpuMillis, received.plus(other.received));
+        }
+    }
+
+    private final Stage stage;
+    private final Member member;
+    private final Writer writer;
+    private final Reader reader;
+    private final Semaphore nudges = new Semaphore(0);
+    private int startsSeen;
+    private Counts ofEarlierProcesses = Counts.ZERO;
+    private Counts total = Counts.ZERO;
+
+    Sampler(Stage stage, Member member, Writer writer, Reader reader) {
+        this.stage = stage;
+        this.member = member;
+        this.writer = writer;
+        this.reader = reader;
+    }
+
+    /** Asks, from any thread, for a sample now. */
+    void nudge() {
+        nudges.release();
+    }
+
+    /** Runs until interrupted. */
+    void keepSampling() throws InterruptedException {
+        while (true) {
+            if (member.isUp()) {
+                sample();
+            }
+            if (nudges.tryAcquire(stage.scenario().watch().sampleEveryMillis(), TimeUnit.MILLISECONDS)) {
+                nudges.drainPermits();
+            }
+        }
+    }
+
+    private void sample() throws InterruptedException {
+        int starts = member.starts();
+        Received received;
+        Usage usage;
+        try {
+            JsonNode counters = member.api().status().required("received");
+            received = new Received(
+                    counters.required("writes").asLong(),
+                    counters.required("duplicates").asLong(),
+                    counters.required("snapshots").asLong());
+            usage = member.process().usage();
+        } catch (IOException _) {
+            return; // Its clients record that it is gone.
+        }
+        if (starts != startsSeen) {
+            startsSeen = starts;
+            ofEarlierProcesses = total;
+        }
+        total = ofEarlierProcesses.plus(new Counts(usage.cpuMillis(), received));
+        stage.record()
+                .add(new Sampled(
+                        member.name(),
+                        stage.now(),
+                        total.cpuMillis(),
+                        new Footprint(usage.proportionalBytes() / 1_000_000, usage.threads(), usage.sockets()),
+                        new Served(
+                                writer.savedWrites(),
+                                writer.caller().takeSlowestMillis(),
+                                reader.caller().takeSlowestMillis()),
+                        total.received(),
+                        bytes(Direction.BACK),
+                        bytes(Direction.OUT)));
+    }
+
+    private Map<String, Long> bytes(Direction direction) {
+        return member.wires().stream()
+                .filter(wire -> wire.proxy().bytes(direction) > 0)
+                .collect(toMap(Wire::peer, wire -> wire.proxy().bytes(direction)));
+    }
+}

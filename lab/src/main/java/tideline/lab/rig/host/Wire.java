@@ -1,0 +1,65 @@
+package tideline.lab.rig.host;
+
+import java.util.HashSet;
+import java.util.Set;
+import tideline.lab.fleet.Direction;
+import tideline.lab.fleet.LinkProxy;
+import tideline.lab.rig.scenario.Step;
+
+/**
+ * The link that one replica dials to one peer. A fault at either end acts on it, on the dialler's host, and it stays cut
+ * until every fault that cut it has been healed.
+ */
+final class Wire {
+    private final String dialler;
+    private final String peer;
+    private final LinkProxy proxy;
+    private final Set<String> outCutBy = new HashSet<>();
+    private final Set<String> backCutBy = new HashSet<>();
+
+    Wire(String dialler, String peer, LinkProxy proxy) {
+        this.dialler = dialler;
+        this.peer = peer;
+        this.proxy = proxy;
+    }
+
+    String dialler() {
+        return dialler;
+    }
+
+    String peer() {
+        return peer;
+    }
+
+    LinkProxy proxy() {
+        return proxy;
+    }
+
+    boolean isCut() {
+        return !outCutBy.isEmpty() && !backCutBy.isEmpty();
+    }
+
+    void apply(Step step) {
+        String cause = step.replica() + "/" + step.peer();
+        Set<String> saying = step.replica().equals(dialler) ? outCutBy : backCutBy;
+        Set<String> hearing = step.replica().equals(dialler) ? backCutBy : outCutBy;
+        switch (step.action()) {
+            case CUT -> {
+                saying.add(cause);
+                hearing.add(cause);
+            }
+            case HEAL -> {
+                saying.remove(cause);
+                hearing.remove(cause);
+            }
+            case MUTE -> saying.add(cause);
+            case DEAFEN -> hearing.add(cause);
+            case RESET -> proxy.reset();
+            case SHAPE -> proxy.shape(step.shape());
+            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE ->
+                throw new IllegalArgumentException(step.toString());
+        }
+        proxy.setCut(Direction.OUT, !outCutBy.isEmpty());
+        proxy.setCut(Direction.BACK, !backCutBy.isEmpty());
+    }
+}

@@ -1,0 +1,167 @@
+package tideline.lab.rig.report;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import tideline.lab.fleet.Fingerprint;
+import tideline.lab.rig.check.Checker;
+import tideline.lab.rig.check.Convergence;
+import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.check.Finding;
+import tideline.lab.rig.history.Entry.Footprint;
+import tideline.lab.rig.history.Entry.Joined;
+import tideline.lab.rig.history.Entry.Loaded;
+import tideline.lab.rig.history.Entry.Received;
+import tideline.lab.rig.history.Entry.Sampled;
+import tideline.lab.rig.history.Entry.Served;
+import tideline.lab.rig.history.Entry.Settled;
+import tideline.lab.rig.history.History;
+import tideline.lab.rig.scenario.Layout;
+import tideline.lab.rig.scenario.Scenario;
+
+/** Works out a {@link Summary}. */
+final class Figures {
+    private final History history;
+    private final Scenario scenario;
+    private final List<Return> returns;
+    private final Rates rates;
+    private final Period calm;
+    private final Period storm;
+
+    Figures(History history, List<Return> returns) {
+        this.history = history;
+        this.scenario = history.scenario();
+        this.returns = returns;
+        this.rates = new Rates(history);
+        long end = scenario.load().durationMillis();
+        long firstBack =
+                returns.stream().mapToLong(back -> back.away().to()).min().orElse(end);
+        long lastCurrent = returns.stream().mapToLong(Return::currentAt).max().orElse(0);
+        this.calm = new Period(firstBack / 2, firstBack);
+        this.storm = new Period(firstBack, Math.min(end, lastCurrent));
+    }
+
+    Summary summary() {
+        List<Finding> findings = Checker.check(history);
+        Convergence convergence = new Convergence(history);
+        Lag lag = new Lag(history);
+        Fingerprint data =
+                history.all(Settled.class).map(Settled::fingerprint).findFirst().orElse(new Fingerprint("", 0, 0));
+        Received received = history.everyone(Sampled.class).stream()
+                .map(replica -> history.of(replica, Sampled.class).getLast().received())
+                .reduce(Received.NOTHING, Received::plus);
+        return new Summary(
+                history.run().name(),
+                history.run().seed(),
+                findings.stream().allMatch(finding -> finding.violations() == 0),
+                scenario.layout().depots(),
+                scenario.layout().trains(),
+                machines(),
+                scenario.load().writesPerSecond(),
+                Math.round(rates.fleetWrites(new Period(0, scenario.load().durationMillis()))),
+                data.records(),
+                data.bytes(),
+                Spread.of(history.all(Settled.class).mapToDouble(settled -> convergence.millisToSettle(settled) / 1e3)),
+                returnsByWay(),
+                lag.secondsDuring(calm),
+                lag.secondsDuring(storm),
+                calmCosts(),
+                perHost(calm, load -> load.busyCores() / load.cores()),
+                perHost(storm, load -> load.busyCores() / load.cores()),
+                perHost(calm, Loaded::rigCores),
+                slowest(Served::slowestWriteMillis),
+                slowest(Served::slowestReadMillis),
+                Spread.rounded(received.duplicates() / (double) Math.max(1, received.writes() + received.duplicates())),
+                received.snapshots(),
+                findings);
+    }
+
+    private Map<String, Long> machines() {
+        return history.everyone(Joined.class).stream()
+                .map(host -> history.of(host, Joined.class).getFirst().machine())
+                .collect(groupingBy(machine -> machine, TreeMap::new, counting()));
+    }
+
+    private Map<String, Summary.Returns> returnsByWay() {
+        Map<String, Summary.Returns> ways = new LinkedHashMap<>();
+        ways.put("all", returns(_ -> true));
+        ways.put("by_delta", returns(back -> !back.bySnapshot()));
+        ways.put("by_snapshot", returns(Return::bySnapshot));
+        ways.put("from_several_depots", returns(back -> back.depotsUsed() > 1));
+        ways.values().removeIf(way -> way.count() == 0);
+        return ways;
+    }
+
+    private Summary.Returns returns(Predicate<Return> way) {
+        List<Return> group = returns.stream().filter(way).toList();
+        long bytes = group.stream().mapToLong(Return::bytes).sum();
+        Received received = group.stream().map(Return::received).reduce(Received.NOTHING, Received::plus);
+        return new Summary.Returns(
+                group.size(),
+                group.stream().filter(back -> !back.arrived()).count(),
+                group.stream().mapToDouble(Return::awaySeconds).min().orElse(0),
+                group.stream().mapToDouble(Return::awaySeconds).max().orElse(0),
+                spread(group, Return::seconds),
+                spread(group, Return::floorSeconds),
+                spread(group, back -> back.bytes() / 1e6),
+                bytes,
+                received.snapshots() > 0 ? 0 : Spread.rounded(bytes / (double) Math.max(1, received.writes())),
+                received.duplicates());
+    }
+
+    private Map<String, Summary.Cost> calmCosts() {
+        Map<String, Summary.Cost> costs = new TreeMap<>();
+        scenario.undisturbed().stream()
+                .collect(groupingBy(Layout::role))
+                .forEach((role, replicas) -> costs.put(
+                        role.toString(),
+                        new Summary.Cost(
+                                spread(replicas, replica -> rates.cores(replica, calm)),
+                                calmPeak(replicas, Footprint::memoryMegabytes),
+                                calmPeak(replicas, Footprint::threads),
+                                calmPeak(replicas, Footprint::sockets),
+                                spread(replicas, replica -> rates.megabitsIn(replica, calm)),
+                                spread(replicas, replica -> rates.megabitsOut(replica, calm)))));
+        return costs;
+    }
+
+    private Spread calmPeak(List<String> replicas, ToLongFunction<Footprint> measure) {
+        return peaks(replicas, calm, sample -> measure.applyAsLong(sample.footprint()));
+    }
+
+    private Spread slowest(ToLongFunction<Served> measure) {
+        Period afterWarmUp = new Period(calm.from(), scenario.load().durationMillis());
+        return peaks(scenario.layout().replicas(), afterWarmUp, sample -> measure.applyAsLong(sample.served()));
+    }
+
+    private Spread peaks(List<String> replicas, Period period, ToDoubleFunction<Sampled> measure) {
+        return spread(
+                replicas,
+                replica -> history.of(replica, Sampled.class).stream()
+                        .filter(sample -> period.contains(sample.at()))
+                        .mapToDouble(measure)
+                        .max()
+                        .orElse(0));
+    }
+
+    private Spread perHost(Period period, ToDoubleFunction<Loaded> measure) {
+        return spread(
+                history.everyone(Loaded.class),
+                host -> history.of(host, Loaded.class).stream()
+                        .filter(load -> period.contains(load.at()))
+                        .mapToDouble(measure)
+                        .average()
+                        .orElse(0));
+    }
+
+    private static <T> Spread spread(List<T> items, ToDoubleFunction<T> measure) {
+        return Spread.of(items.stream().mapToDouble(measure));
+    }
+}

@@ -1,0 +1,35 @@
+package tideline.lab.rig.report;
+
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.history.Entry.Glanced;
+import tideline.lab.rig.history.History;
+
+/**
+ * How far behind the replicas were that stayed connected: the age of each beacon that they showed. That overstates a
+ * write's delay by up to the tenth of a second between beacons, and includes saving it at its writer.
+ */
+final class Lag {
+    private final History history;
+    private final List<String> connected;
+
+    Lag(History history) {
+        this.history = history;
+        this.connected = history.scenario().undisturbed();
+    }
+
+    Spread secondsDuring(Period period) {
+        return Spread.of(
+                connected.stream().flatMap(replica -> glances(replica, period)).flatMapToDouble(Lag::ages));
+    }
+
+    private Stream<Glanced> glances(String replica, Period period) {
+        return history.of(replica, Glanced.class).stream().filter(glance -> period.contains(glance.at()));
+    }
+
+    private static DoubleStream ages(Glanced glance) {
+        return glance.beacons().stream().mapToDouble(sentAt -> (glance.until() - sentAt) / 1e3);
+    }
+}

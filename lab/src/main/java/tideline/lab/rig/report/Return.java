@@ -1,0 +1,106 @@
+package tideline.lab.rig.report;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tideline.lab.rig.check.Faults;
+import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.history.Entry.Glanced;
+import tideline.lab.rig.history.Entry.Received;
+import tideline.lab.rig.history.Entry.Sampled;
+import tideline.lab.rig.history.History;
+import tideline.lab.rig.scenario.Action;
+
+/**
+ * A train's way back from being cut off from all its depots.
+ *
+ * @param currentAt when a client was first told that it was current, or the end of its record if none ever was
+ * @param bytes both ways, as its link proxies counted
+ * @param received by its own counters, which take in the writes made while it caught up
+ * @param depotsUsed how many depots sent it more than a greeting
+ * @param floorSeconds the least time that its link's cap allowed for the bytes that it was sent
+ */
+record Return(
+        String train,
+        Period away,
+        long currentAt,
+        boolean arrived,
+        long bytes,
+        Received received,
+        int depotsUsed,
+        double floorSeconds) {
+
+    private static final long GREETING_BYTES = 256 << 10;
+
+    /** After a shorter cut a train may rightly never have stopped saying that it is current. */
+    private static final long SHORTEST_ABSENCE_MILLIS = 11_000;
+
+    static List<Return> allIn(History history) {
+        return history.scenario().layout().replicas().stream()
+                .skip(history.scenario().layout().depots())
+                .flatMap(train -> absences(history, train).flatMap(away -> measure(history, train, away).stream()))
+                .toList();
+    }
+
+    double awaySeconds() {
+        return (away.to() - away.from()) / 1e3;
+    }
+
+    double seconds() {
+        return (currentAt - away.to()) / 1e3;
+    }
+
+    boolean bySnapshot() {
+        return received.snapshots() > 0;
+    }
+
+    private static Stream<Period> absences(History history, String train) {
+        Faults faults = new Faults(history);
+        List<List<Period>> cuts = history.scenario().layout().peersOf(train).stream()
+                .map(depot -> faults.cuts(train, depot))
+                .toList();
+        return cuts.getFirst().stream()
+                .filter(away -> away.to() != Faults.NEVER && away.to() - away.from() >= SHORTEST_ABSENCE_MILLIS)
+                .filter(away ->
+                        cuts.stream().allMatch(link -> link.stream().anyMatch(cut -> cut.contains(away.middle()))));
+    }
+
+    private static Optional<Return> measure(History history, String train, Period away) {
+        List<Sampled> samples = history.of(train, Sampled.class);
+        return History.lastBy(samples, Sampled::at, away.to()).map(before -> {
+            Optional<Long> arrival = history.of(train, Glanced.class).stream()
+                    .filter(glance -> glance.at() >= away.to() && glance.isCurrent())
+                    .map(Glanced::until)
+                    .findFirst();
+            long currentAt = arrival.orElse(samples.getLast().at());
+            Sampled after = samples.stream()
+                    .filter(sample -> sample.at() >= currentAt)
+                    .findFirst()
+                    .orElse(samples.getLast());
+            long bytesIn = after.bytesIn() - before.bytesIn();
+            long depotsUsed = after.bytesFrom().entrySet().stream()
+                    .filter(from ->
+                            from.getValue() - before.bytesFrom().getOrDefault(from.getKey(), 0L) > GREETING_BYTES)
+                    .count();
+            double megabits = capOf(history, train, away.to());
+            return new Return(
+                    train,
+                    away,
+                    currentAt,
+                    arrival.isPresent(),
+                    bytesIn + after.bytesOut() - before.bytesOut(),
+                    after.received().minus(before.received()),
+                    (int) depotsUsed,
+                    megabits == 0 ? 0 : bytesIn * 8e-6 / megabits);
+        });
+    }
+
+    private static double capOf(History history, String train, long time) {
+        return history.scenario().steps().stream()
+                .filter(step ->
+                        step.action() == Action.SHAPE && step.replica().equals(train) && step.atMillis() <= time)
+                .reduce((earlier, later) -> later)
+                .map(step -> step.shape().megabitsPerSecond())
+                .orElse(0.0);
+    }
+}

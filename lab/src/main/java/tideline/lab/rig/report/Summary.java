@@ -1,0 +1,75 @@
+package tideline.lab.rig.report;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.util.List;
+import java.util.Map;
+import tideline.lab.rig.check.Finding;
+
+/**
+ * The figures of one run. The <em>calm</em> is the second half of the time before the first train returns, and the
+ * <em>storm</em> lasts from then until the last is current.
+ *
+ * @param machines how many there were of each kind
+ * @param returns by the way that trains caught up: all, by delta, by snapshot, and from several depots
+ * @param calmCosts by role, over the replicas that stayed connected
+ * @param duplicateShare of all writes that arrived anywhere, by the replicas' own counters
+ */
+public record Summary(
+        String scenario,
+        long seed,
+        boolean promisesHeld,
+        int depots,
+        int trains,
+        Map<String, Long> machines,
+        long writesPerSecondAsked,
+        long writesPerSecondSaved,
+        long records,
+        long exportBytes,
+        Spread secondsToSettle,
+        Map<String, Returns> returns,
+        Spread calmLagSeconds,
+        Spread stormLagSeconds,
+        Map<String, Cost> calmCosts,
+        Spread calmBusyShareOfHosts,
+        Spread stormBusyShareOfHosts,
+        Spread rigCoresPerHost,
+        Spread slowestWriteMillisPerReplica,
+        Spread slowestReadMillisPerReplica,
+        double duplicateShare,
+        long snapshots,
+        List<Finding> findings) {
+
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    /** @param neverCurrent these count with the time until their records end */
+    public record Returns(
+            int count,
+            long neverCurrent,
+            double shortestAwaySeconds,
+            double longestAwaySeconds,
+            Spread secondsToCurrent,
+            Spread linkFloorSeconds,
+            Spread megabytes,
+            long totalBytes,
+            double bytesPerWrite,
+            long duplicateWrites) {}
+
+    public record Cost(
+            Spread cores,
+            Spread memoryMegabytes,
+            Spread threads,
+            Spread sockets,
+            Spread megabitsIn,
+            Spread megabitsOut) {}
+
+    public String toPrettyJson() throws JsonProcessingException {
+        return JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";
+    }
+
+    public String toJsonLine() throws JsonProcessingException {
+        return JSON.writeValueAsString(this);
+    }
+}

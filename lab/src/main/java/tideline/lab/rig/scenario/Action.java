@@ -1,0 +1,29 @@
+package tideline.lab.rig.scenario;
+
+/** What a step of the timeline does to a replica or to its links. */
+public enum Action {
+    /** Black-holes the links both ways. */
+    CUT,
+    /** Black-holes what the replica would hear. */
+    DEAFEN,
+    /** Black-holes what the replica says. */
+    MUTE,
+    /** Undoes this replica's or this pair's cut, and no other. */
+    HEAL,
+    RESET,
+    SHAPE,
+    KILL,
+    START,
+    PAUSE,
+    RESUME,
+    WIPE,
+    BACKUP,
+    RESTORE;
+
+    public boolean actsOnLinks() {
+        return switch (this) {
+            case CUT, DEAFEN, MUTE, HEAL, RESET, SHAPE -> true;
+            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE -> false;
+        };
+    }
+}

@@ -1,0 +1,105 @@
+package tideline.lab.rig.scenario;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tideline.sync.Role;
+
+/**
+ * Who is in the fleet, and who dials whom. Trains are dealt to their home depots in runs, so {@code train-1..78} are
+ * the trains of the first depots. However large the fleet, a depot lists six others at most, and a train three.
+ */
+public record Layout(int depots, int trains) {
+    private static final String DEPOT = "depot-";
+    private static final String TRAIN = "train-";
+
+    /** Distances round the ring of depots. They take 60 depots to each other in five hops, by many ways. */
+    private static final List<Integer> CHORDS = List.of(1, -1, 4, -4, 16, -16);
+
+    /** Trains fail over only among this many neighbouring depots. */
+    private static final int REGION_DEPOTS = 6;
+
+    /** How many trains a depot counts for when replicas are shared out among hosts. */
+    private static final int DEPOT_WEIGHT = 3;
+
+    public Layout {
+        if (depots < 1 || trains < 0) {
+            throw new IllegalArgumentException("a fleet needs a depot");
+        }
+    }
+
+    public static Role role(String replica) {
+        return replica.startsWith(DEPOT) ? Role.DEPOT : Role.TRAIN;
+    }
+
+    /** Depots first, then trains. */
+    public List<String> replicas() {
+        return Stream.concat(names(DEPOT, depots), names(TRAIN, trains)).toList();
+    }
+
+    /** The replica's place in {@link #replicas()}. */
+    public int indexOf(String replica) {
+        boolean depot = role(replica) == Role.DEPOT;
+        int number = replica.matches("(depot|train)-\\d{1,6}") ? number(replica) : 0;
+        if (number < 1 || number > (depot ? depots : trains)) {
+            throw new IllegalArgumentException("there is no " + replica + " in this fleet");
+        }
+        return number - 1 + (depot ? 0 : depots);
+    }
+
+    /** The depots that a replica dials, in order of preference. */
+    public List<String> peersOf(String replica) {
+        int self = number(replica) - 1;
+        Stream<Integer> peers = switch (role(replica)) {
+            case DEPOT ->
+                CHORDS.stream()
+                        .map(chord -> Math.floorMod(self + chord, depots))
+                        .filter(peer -> peer != self);
+            case TRAIN -> depotsOfTrain(self);
+        };
+        return peers.distinct().map(depot -> DEPOT + (depot + 1)).toList();
+    }
+
+    /** Which replicas each host runs: the depots evenly spaced, then each train on the least loaded host. */
+    public List<List<String>> shareOut(int hosts) {
+        List<List<String>> shares =
+                Stream.<List<String>>generate(ArrayList::new).limit(hosts).toList();
+        int[] load = new int[hosts];
+        for (int depot = 0; depot < depots; depot++) {
+            int host = depot * hosts / depots;
+            shares.get(host).add(DEPOT + (depot + 1));
+            load[host] += DEPOT_WEIGHT;
+        }
+        PriorityQueue<Integer> lightestFirst = new PriorityQueue<>(
+                Comparator.<Integer>comparingInt(host -> load[host]).thenComparing(host -> host));
+        IntStream.range(0, hosts).forEach(lightestFirst::add);
+        for (String train : names(TRAIN, trains).toList()) {
+            int host = lightestFirst.remove();
+            shares.get(host).add(train);
+            load[host]++;
+            lightestFirst.add(host);
+        }
+        return shares;
+    }
+
+    /** Neighbouring trains have different second choices, so a dead depot's trains spread over its region. */
+    private Stream<Integer> depotsOfTrain(int train) {
+        int home = train * depots / trains;
+        int regionStart = home - home % REGION_DEPOTS;
+        int regionSize = Math.min(REGION_DEPOTS, depots - regionStart);
+        int others = Math.max(1, regionSize - 1);
+        return Stream.of(0, 1 + train % others, 1 + (train + 1) % others)
+                .map(offset -> regionStart + (home - regionStart + offset) % regionSize);
+    }
+
+    private static int number(String replica) {
+        return Integer.parseInt(replica.substring(replica.indexOf('-') + 1));
+    }
+
+    private static Stream<String> names(String prefix, int count) {
+        return IntStream.rangeClosed(1, count).mapToObj(number -> prefix + number);
+    }
+}

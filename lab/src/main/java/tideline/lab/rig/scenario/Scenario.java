@@ -1,0 +1,84 @@
+package tideline.lab.rig.scenario;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * A fleet, its load and a timeline. Times count from the moment the load begins.
+ *
+ * @param serveFlags further flags for every replica
+ * @param steps in order of time
+ */
+public record Scenario(
+        Layout layout, Load load, Watch watch, List<String> serveFlags, List<String> javaOptions, List<Step> steps) {
+
+    /**
+     * @param assets the workload's N
+     * @param confirmedShare the share of probes that wait until a peer has them
+     */
+    public record Load(
+            int writesPerSecond, int assets, long durationMillis, long batchEveryMillis, double confirmedShare) {}
+
+    /** How closely each replica is watched. Large fleets are watched less closely, to keep the record small. */
+    public record Watch(long probeEveryMillis, long scanEveryMillis, long glanceEveryMillis, long sampleEveryMillis) {}
+
+    /** One scan must show all of a writer's probes at one instant, and this is the largest page. */
+    public static final int MAX_PROBES = 10_000;
+
+    private static final int MAX_BEACONS = 4;
+
+    public Scenario {
+        if (load.durationMillis() / watch.probeEveryMillis() >= MAX_PROBES) {
+            throw new IllegalArgumentException("a writer may send " + MAX_PROBES + " probes: raise probe-every");
+        }
+        if (steps.stream().anyMatch(step -> step.atMillis() > load.durationMillis())) {
+            throw new IllegalArgumentException("the timeline must end before the writes do");
+        }
+    }
+
+    /** The replicas that the timeline leaves running. */
+    public List<String> survivors() {
+        Set<String> down = new HashSet<>();
+        for (Step step : steps) {
+            if (step.action() == Action.KILL) {
+                down.add(step.replica());
+            } else if (step.action() == Action.START) {
+                down.remove(step.replica());
+            }
+        }
+        return layout.replicas().stream().filter(name -> !down.contains(name)).toList();
+    }
+
+    /** The replicas that stay connected: no fault is aimed at them, nor at the depot that a train prefers. */
+    public List<String> undisturbed() {
+        Set<String> aimedAt = new HashSet<>();
+        for (Step step : steps) {
+            if (step.action() != Action.SHAPE) {
+                aimedAt.add(step.replica());
+                aimedAt.add(step.peer() == null ? step.replica() : step.peer());
+            }
+        }
+        return layout.replicas().stream()
+                .filter(name -> !aimedAt.contains(name) && !aimedAt.contains(anchor(name)))
+                .toList();
+    }
+
+    /** The few writers whose every batch all replicas watch for, spread over the fleet and left in peace if possible. */
+    public List<String> beacons() {
+        List<String> undisturbed = undisturbed();
+        List<String> candidates = undisturbed.isEmpty() ? layout.replicas() : undisturbed;
+        int count = Math.min(MAX_BEACONS, candidates.size());
+        return IntStream.range(0, count)
+                .mapToObj(i -> candidates.get((2 * i + 1) * candidates.size() / (2 * count)))
+                .toList();
+    }
+
+    private String anchor(String replica) {
+        return switch (Layout.role(replica)) {
+            case DEPOT -> replica;
+            case TRAIN -> layout.peersOf(replica).getFirst();
+        };
+    }
+}

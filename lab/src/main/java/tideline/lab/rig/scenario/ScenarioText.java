@@ -1,0 +1,158 @@
+package tideline.lab.rig.scenario;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import tideline.lab.fleet.Shape;
+
+/** Reads a scenario file, whose language {@code scenarios/README.md} describes. */
+public final class ScenarioText {
+    private static final Map<String, String> DEFAULTS = Map.ofEntries(
+            Map.entry("depots", "1"),
+            Map.entry("trains", "0"),
+            Map.entry("rate", "1000"),
+            Map.entry("assets", "100000"),
+            Map.entry("duration", "30s"),
+            Map.entry("batch-every", "100ms"),
+            Map.entry("confirmed-share", "0"),
+            Map.entry("probe-every", "100ms"),
+            Map.entry("scan-every", "200ms"),
+            Map.entry("glance-every", "200ms"),
+            Map.entry("sample-every", "1s"),
+            Map.entry("serve", ""),
+            Map.entry("java", ""));
+
+    private static final Pattern STEP = Pattern.compile("at (?<at>\\S+) (?<action>[a-z]+) (?<replicas>\\S+)"
+            + "(?: and (?<peer>\\S+))?(?: to (?<rate>[\\d.]+)Mbit (?<trip>\\S+))?(?: over (?<over>\\S+))?");
+    private static final Pattern CHAOS = Pattern.compile("chaos from (\\S+) to (\\S+) every (\\S+)");
+    private static final Pattern RANGE = Pattern.compile("([a-z]+-)(\\d+)\\.\\.(\\d+)");
+    private static final Pattern DURATION = Pattern.compile("([\\d.]+)(ms|s|m)");
+
+    private final Map<String, String> settings = new HashMap<>(DEFAULTS);
+    private final List<String> timeline = new ArrayList<>();
+
+    private ScenarioText() {}
+
+    /** A later setting replaces an earlier one. Throws {@link IllegalArgumentException} with the line at fault. */
+    public static Scenario parse(String text, long seed) {
+        ScenarioText parser = new ScenarioText();
+        text.lines()
+                .map(line -> line.replaceFirst("#.*", "").strip().replaceAll("\\s+", " "))
+                .filter(line -> !line.isEmpty())
+                .forEach(parser::take);
+        return parser.scenario(seed);
+    }
+
+    private void take(String line) {
+        String word = line.replaceFirst(" .*", "");
+        if (word.equals("at") || word.equals("chaos")) {
+            timeline.add(line);
+        } else if (settings.replace(word, line.substring(word.length()).strip()) == null) {
+            throw new IllegalArgumentException("'" + line + "': there is no setting called " + word);
+        }
+    }
+
+    private Scenario scenario(long seed) {
+        Layout layout = new Layout(number("depots"), number("trains"));
+        List<Step> steps = new ArrayList<>();
+        for (String line : timeline) {
+            try {
+                steps.addAll(steps(line, layout, seed));
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("'" + line + "': " + e.getMessage(), e);
+            }
+        }
+        steps.sort(Comparator.comparingLong(Step::atMillis));
+        var load = new Scenario.Load(
+                number("rate"),
+                number("assets"),
+                period("duration"),
+                period("batch-every"),
+                Double.parseDouble(setting("confirmed-share")));
+        var watch = new Scenario.Watch(
+                period("probe-every"), period("scan-every"), period("glance-every"), period("sample-every"));
+        return new Scenario(layout, load, watch, words("serve"), words("java"), List.copyOf(steps));
+    }
+
+    private static List<Step> steps(String line, Layout layout, long seed) {
+        Matcher chaos = CHAOS.matcher(line);
+        if (chaos.matches()) {
+            return new Chaos(layout, seed).draw(millis(chaos.group(1)), millis(chaos.group(2)), millis(chaos.group(3)));
+        }
+        Matcher step = STEP.matcher(line);
+        if (!step.matches()) {
+            throw new IllegalArgumentException(
+                    "expected: at TIME ACTION REPLICAS [and PEER] [to 50Mbit 20ms] [over TIME]");
+        }
+        Action action = Action.valueOf(step.group("action").toUpperCase(Locale.ROOT));
+        String peer = step.group("peer");
+        if (peer != null) {
+            layout.indexOf(peer);
+        }
+        Shape shape = step.group("rate") == null
+                ? Shape.UNLIMITED
+                : new Shape(Double.parseDouble(step.group("rate")), (int) millis(step.group("trip")));
+        long at = millis(step.group("at"));
+        long over = step.group("over") == null ? 0 : millis(step.group("over"));
+        List<String> replicas = replicas(step.group("replicas"), layout);
+        int gaps = Math.max(1, replicas.size() - 1);
+        return IntStream.range(0, replicas.size())
+                .mapToObj(i -> new Step(at + over * i / gaps, action, replicas.get(i), peer, shape))
+                .toList();
+    }
+
+    /** Shuffled, but always alike: the trains that a spread cut takes first are those that a spread heal frees first. */
+    private static List<String> replicas(String list, Layout layout) {
+        List<String> replicas = new ArrayList<>();
+        for (String item : list.split(",", -1)) {
+            Matcher range = RANGE.matcher(item);
+            if (range.matches()) {
+                IntStream.rangeClosed(Integer.parseInt(range.group(2)), Integer.parseInt(range.group(3)))
+                        .forEach(number -> replicas.add(range.group(1) + number));
+            } else {
+                replicas.add(item);
+            }
+        }
+        replicas.forEach(layout::indexOf);
+        Collections.shuffle(replicas, new Random(replicas.size()));
+        return replicas;
+    }
+
+    private static long millis(String text) {
+        Matcher duration = DURATION.matcher(text);
+        if (!duration.matches()) {
+            throw new IllegalArgumentException(text + " is not a time such as 250ms, 10s or 1.5m");
+        }
+        long unitMillis = switch (duration.group(2)) {
+            case "m" -> 60_000;
+            case "s" -> 1_000;
+            default -> 1;
+        };
+        return Math.round(Double.parseDouble(duration.group(1)) * unitMillis);
+    }
+
+    private long period(String name) {
+        return Math.max(1, millis(setting(name)));
+    }
+
+    private int number(String name) {
+        return Integer.parseInt(setting(name));
+    }
+
+    private List<String> words(String name) {
+        return setting(name).isEmpty() ? List.of() : List.of(setting(name).split(" ", -1));
+    }
+
+    private String setting(String name) {
+        return Objects.requireNonNull(settings.get(name));
+    }
+}

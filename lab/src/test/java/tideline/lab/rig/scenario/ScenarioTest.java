@@ -1,0 +1,75 @@
+package tideline.lab.rig.scenario;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ScenarioTest {
+    private static final Path SCENARIOS = Path.of("..", "scenarios");
+
+    @Test
+    void everyScenarioInTheRepositoryParsesAlikeOnEveryHost() throws IOException {
+        try (Stream<Path> files = Files.list(SCENARIOS)) {
+            List<Path> scenarios =
+                    files.filter(file -> file.toString().endsWith(".rig")).toList();
+            assertFalse(scenarios.isEmpty());
+            for (Path file : scenarios) {
+                assertEquals(
+                        ScenarioText.parse(Files.readString(file), 7), ScenarioText.parse(Files.readString(file), 7));
+            }
+        }
+    }
+
+    @Test
+    void theStormBringsSevenHundredTrainsToEighteenDepotsAfterTenMinutesEach() throws IOException {
+        Scenario storm = ScenarioText.parse(Files.readString(SCENARIOS.resolve("storm.rig")), 7);
+        List<Step> cuts = steps(storm, Action.CUT);
+        List<Step> heals = steps(storm, Action.HEAL);
+
+        assertEquals(700, heals.size());
+        assertEquals(60_000, heals.getLast().atMillis() - heals.getFirst().atMillis());
+        assertEquals(
+                cuts.stream()
+                        .map(cut -> Step.of(cut.atMillis() + 600_000, Action.HEAL, cut.replica()))
+                        .toList(),
+                heals);
+        assertEquals(
+                18,
+                heals.stream()
+                        .flatMap(heal -> storm.layout().peersOf(heal.replica()).stream())
+                        .distinct()
+                        .count());
+        assertEquals(2400 - 700 - 1, storm.undisturbed().size());
+    }
+
+    @Test
+    void everyReplicaIsOnExactlyOneHost() {
+        Layout layout = new Layout(60, 2340);
+        List<String> placed =
+                layout.shareOut(149).stream().flatMap(List::stream).toList();
+
+        assertEquals(2400, placed.size());
+        assertEquals(Set.copyOf(layout.replicas()), Set.copyOf(placed));
+    }
+
+    @Test
+    void aMistakeIsReportedWithItsLine() {
+        for (String line : List.of("at 1s cut train-3", "at 1h cut train-1", "at 1s melt train-1", "trams 4")) {
+            var error = assertThrows(IllegalArgumentException.class, () -> ScenarioText.parse("trains 2\n" + line, 7));
+            assertTrue(error.getMessage().contains(line), error.getMessage());
+        }
+    }
+
+    private static List<Step> steps(Scenario scenario, Action action) {
+        return scenario.steps().stream().filter(step -> step.action() == action).toList();
+    }
+}
