@@ -4,12 +4,14 @@ import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
+import tideline.lab.demo.DemoCommand;
+import tideline.lab.rig.RigCommand;
 
 /** The commands of {@code bin/tideline} that exercise a fleet rather than serve in one. */
 @Command(
         name = "tideline",
         mixinStandardHelpOptions = true,
-        subcommands = {})
+        subcommands = {DemoCommand.class, RigCommand.class})
 public final class Main {
     private Main() {}
 

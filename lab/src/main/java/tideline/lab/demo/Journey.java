@@ -1,0 +1,161 @@
+package tideline.lab.demo;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tideline.lab.fleet.Fingerprint;
+import tideline.lab.fleet.ReplicaProcess;
+
+/** The demo's story, told as it happens. All that it says about a replica comes from that replica's HTTP API. */
+final class Journey {
+    private static final int SHORT_TUNNEL_SECONDS = 12;
+    private static final int LONG_TUNNEL_SECONDS = Railway.RETENTION_SECONDS * 3 / 2;
+    private static final long POLL_MILLIS = 250;
+    private static final long PATIENCE_MILLIS = 60_000;
+    private static final String DEFECT = "/v1/records/defects/cracked-rail";
+
+    private final Railway railway;
+    private final Traffic traffic;
+    private final long startMillis = System.currentTimeMillis();
+    private final Map<String, String> lastTold = new HashMap<>();
+
+    Journey(Railway railway, Traffic traffic) {
+        this.railway = railway;
+        this.traffic = traffic;
+    }
+
+    /** Returns whether all replicas ended with identical data. */
+    boolean make() throws IOException, InterruptedException {
+        for (ReplicaProcess replica : railway.replicas()) {
+            watchUntilCurrent(replica.spec().name());
+        }
+        traffic.start();
+        announce(
+                "Everyone writes. Depots keep their log for %d s. train-1 enters a %d s tunnel, and train-2 a %d s one."
+                        .formatted(Railway.RETENTION_SECONDS, SHORT_TUNNEL_SECONDS, LONG_TUNNEL_SECONDS));
+        long enteredMillis = System.currentTimeMillis();
+        railway.radio("train-1").cut();
+        railway.radio("train-2").cut();
+        disagree();
+        leaveTunnel(
+                "train-1",
+                enteredMillis + SHORT_TUNNEL_SECONDS * 1000L,
+                "The log covers its gap: it needs just the missing writes.");
+        leaveTunnel(
+                "train-2",
+                enteredMillis + LONG_TUNNEL_SECONDS * 1000L,
+                "The log has moved on: it needs a snapshot, and must lose none of its own writes.");
+        announce("Writing stops, after %,d writes. None was refused.".formatted(traffic.stop()));
+        return compare();
+    }
+
+    private void disagree() throws IOException, InterruptedException {
+        patch("train-1", DEFECT, "{\"status\":\"repaired\",\"crew\":7}");
+        patch("train-2", DEFECT, "{\"status\":\"worse\",\"severity\":5}");
+    }
+
+    private void leaveTunnel(String train, long atMillis, String need) throws IOException, InterruptedException {
+        while (System.currentTimeMillis() < atMillis) {
+            watch();
+        }
+        announce("%s leaves its tunnel with %,d writes of its own. %s"
+                .formatted(train, status(train).path("unsent_writes").asLong(), need));
+        railway.radio(train).heal();
+        watchUntilCurrent(train);
+    }
+
+    private boolean compare() throws IOException, InterruptedException {
+        List<String> lastTags = new ArrayList<>();
+        for (ReplicaProcess replica : railway.replicas()) {
+            lastTags.add(patch(
+                    replica.spec().name(),
+                    "/v1/records/logbook/" + replica.spec().name(),
+                    "{\"done\":true}"));
+        }
+        Set<Fingerprint> distinct = new HashSet<>();
+        for (ReplicaProcess replica : railway.replicas()) {
+            for (String tag : lastTags) {
+                replica.api()
+                        .get("/v1/records/logbook?timeout=60s&wait_for=" + tag)
+                        .json();
+            }
+            Fingerprint data = replica.api().fingerprint();
+            distinct.add(data);
+            tell(
+                    replica.spec().name(),
+                    "%,d records, whose export hashes to %s".formatted(data.records(), data.hash()));
+        }
+        announce(
+                "In the tunnels, both trains edited one defect. Every field survived, and the clash is kept as a conflict:");
+        System.out.println("  " + railway.replica("train-3").api().get(DEFECT).json());
+        announce(distinct.size() == 1 ? "All replicas hold identical data." : "THE REPLICAS DIFFER.");
+        return distinct.size() == 1;
+    }
+
+    private void watchUntilCurrent(String name) throws IOException, InterruptedException {
+        long deadline = System.currentTimeMillis() + PATIENCE_MILLIS;
+        do {
+            watch();
+            if (System.currentTimeMillis() > deadline) {
+                throw new IOException(name + " did not become current: " + status(name));
+            }
+        } while (!lastTold.getOrDefault(name, "").startsWith("current"));
+    }
+
+    /** Tells what has changed. */
+    private void watch() throws IOException, InterruptedException {
+        Thread.sleep(POLL_MILLIS);
+        for (ReplicaProcess replica : railway.replicas()) {
+            String name = replica.spec().name();
+            String news = describe(status(name));
+            if (!news.equals(lastTold.put(name, news))) {
+                tell(name, news);
+            }
+        }
+    }
+
+    private static String describe(JsonNode status) {
+        String state = status.path("state").asText();
+        JsonNode link = status.path("links").path(0);
+        JsonNode received = status.path("received");
+        if (state.equals("catching-up") && link.hasNonNull("verdict")) {
+            return "catching-up: %s says %s; %,d kB received, %,d writes to go"
+                    .formatted(
+                            link.path("peer").asText(),
+                            link.path("verdict").asText(),
+                            received.path("bytes").asLong() / 1000,
+                            link.path("missing_writes").asLong());
+        }
+        return state.equals("current") && received.path("snapshots").asLong() > 0
+                ? "current, by way of a snapshot"
+                : state;
+    }
+
+    private JsonNode status(String name) throws IOException, InterruptedException {
+        return railway.replica(name).api().status();
+    }
+
+    private String patch(String name, String path, String json) throws IOException, InterruptedException {
+        return railway.replica(name)
+                .api()
+                .send("PATCH", path, json.getBytes(UTF_8))
+                .json()
+                .required("tag")
+                .asText();
+    }
+
+    private void tell(String name, String news) {
+        System.out.printf("  %5.1f s  %s  %s%n", (System.currentTimeMillis() - startMillis) / 1e3, name, news);
+    }
+
+    private static void announce(String news) {
+        System.out.printf("%n%s%n", news);
+    }
+}
