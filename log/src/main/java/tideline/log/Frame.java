@@ -1,5 +1,6 @@
 package tideline.log;
 
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import tideline.clock.ByteWriter;
 
@@ -42,8 +43,9 @@ record Frame(Kind kind, long syncedThrough, byte[] payload) {
         out.fixedInt(headerChecksum(out.buffer(), at, salt, base + at)).raw(payload);
     }
 
+    /** Not the polynomial that blocks use, so that each checksum can confirm what the other suggests. */
     static int checksum(byte[] payload) {
-        CRC32C crc = new CRC32C();
+        CRC32 crc = new CRC32();
         crc.update(payload);
         return (int) crc.getValue();
     }
