@@ -21,7 +21,16 @@ record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
     }
 
     static void write(byte[] content, ByteWriter out) {
-        out.varLong(content.length + 1L).raw(content);
+        write(content, 0, content.length, out);
+    }
+
+    static void write(byte[] content, int offset, int length, ByteWriter out) {
+        out.varLong(length + 1L).raw(content, offset, length);
+    }
+
+    /** The size of the slice that has this much content. */
+    static int sizeOf(int length) {
+        return length + (Integer.SIZE + 6 - Integer.numberOfLeadingZeros(length + 1)) / 7;
     }
 
     static Slice of(String text) {

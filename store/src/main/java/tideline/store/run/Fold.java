@@ -3,7 +3,9 @@ package tideline.store.run;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.record.Write;
+import tideline.record.block.Batch;
 import tideline.record.block.Block;
+import tideline.record.merge.BatchEntries;
 import tideline.record.merge.Entries;
 
 /** Turns writes into runs. It reads nothing else, so blocks can be folded in any order and on any thread. */
@@ -15,7 +17,10 @@ public final class Fold {
 
     public static Run writes(List<Write> writes) {
         Rows rows = new Rows(128 * writes.size());
-        add(writes, rows);
+        for (Write write : writes) {
+            rows.startKey().raw(Keys.of(write.key()));
+            Entries.append(write, rows.startState());
+        }
         return rows.fold();
     }
 
@@ -25,15 +30,17 @@ public final class Fold {
     }
 
     private static Run share(List<Block> blocks) {
-        Rows rows = new Rows(1 << 12);
-        blocks.forEach(block -> add(block.writes(), rows));
+        Rows rows = new Rows(blocks.stream().mapToInt(Block::rawBytes).sum());
+        blocks.forEach(block -> add(block.batch(), rows));
         return rows.fold();
     }
 
-    private static void add(List<Write> writes, Rows rows) {
-        for (Write write : writes) {
-            rows.startKey().raw(Keys.of(write.key()));
-            Entries.append(write, rows.startState());
+    private static void add(Batch batch, Rows rows) {
+        BatchEntries entries = new BatchEntries(batch);
+        byte[][] prefixes = batch.shapes().stream().map(shape -> Keys.of(shape.collection(), "")).toArray(byte[][]::new);
+        for (int row = 0; row < batch.size(); row++) {
+            rows.startKey().raw(prefixes[batch.shapeIndex(row)]).raw(batch.text(), batch.idOffset(row), batch.idLength(row));
+            entries.append(row, rows.startState());
         }
     }
 
