@@ -24,12 +24,15 @@ export function openRecords(onlyThoseWithConflicts) {
 
 async function showPage(after, chosen) {
   const request = ++latestRequest;
+  byId("record-note").textContent = "Looking…";
   const page = await fetchPage(after).catch((error) => ({ records: [], problem: error.message }));
   if (request !== latestRequest) return;
+  // A search for conflicts gives up after so many records, and says where to go on.
+  if (!page.records.length && page.next) return showPage(page.next);
 
   const rows = page.records.map((record) => row(record, () => showPage(after, record)));
   byId("record-list").replaceChildren(...rows.map((button) => element("li", {}, button)));
-  byId("record-note").textContent = page.problem ?? (rows.length || page.next ? "" : nothingFound());
+  byId("record-note").textContent = page.problem ?? (rows.length ? "" : nothingFound());
   byId("next-page").hidden = !page.next;
   byId("next-page").onclick = () => showPage(page.next);
 
