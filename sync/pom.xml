@@ -10,6 +10,5 @@
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-log</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-store</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
 </project>

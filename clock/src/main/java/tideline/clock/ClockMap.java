@@ -136,6 +136,27 @@ public final class ClockMap {
         return new ClockMap(Arrays.equals(clocks, similar.clocks) ? similar.clocks : clocks, ticks);
     }
 
+    /** Writes this map for a reader who has {@code base}: a byte or two for a clock in both, in place of a dozen. */
+    public void writeChanges(ClockMap base, ByteWriter out) {
+        for (int i = 0; i < base.size(); i++) {
+            long tick = headTick(base.clocks[i]);
+            out.varLong(tick < base.ticks[i] ? 0 : 1 + tick - base.ticks[i]);
+        }
+        of(heads().stream().filter(head -> !base.isAtOrBefore(head)).toList()).writeTo(out);
+    }
+
+    public static ClockMap readChanges(ClockMap base, ByteReader in) {
+        List<Tag> heads = new ArrayList<>(base.size());
+        for (int i = 0; i < base.size(); i++) {
+            long change = in.upTo(ByteReader.MAX_TICK - base.ticks[i] + 1);
+            if (change > 0) {
+                heads.add(new Tag(base.clocks[i], base.ticks[i] + change - 1));
+            }
+        }
+        heads.addAll(readFrom(in).heads());
+        return of(heads);
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof ClockMap map && Arrays.equals(ticks, map.ticks) && Arrays.equals(clocks, map.clocks);
@@ -149,6 +170,11 @@ public final class ClockMap {
     @Override
     public String toString() {
         return heads().toString();
+    }
+
+    private boolean isAtOrBefore(Tag tag) {
+        long tick = headTick(tag.clock());
+        return tick > 0 && tick <= tag.tick();
     }
 
     private ClockMap with(List<Tag> newHeads, List<Clock> openings) {

@@ -42,6 +42,10 @@ public final class Log implements AutoCloseable {
         return new Log(disk, lineage, limits);
     }
 
+    public LogLimits limits() {
+        return limits;
+    }
+
     /** Never waits. */
     public Extent extent() {
         return catalog.index().extent();

@@ -13,4 +13,9 @@ public record Settings(
         String name,
         Role role,
         List<String> peers,
-        @Nullable String fleet) {}
+        @Nullable String fleet,
+        Tuning tuning) {
+    public Settings(String name, Role role, List<String> peers, @Nullable String fleet) {
+        this(name, role, peers, fleet, Tuning.DEFAULT);
+    }
+}

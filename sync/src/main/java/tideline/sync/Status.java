@@ -59,7 +59,12 @@ public record Status(
             @Nullable Long peerEtaSeconds,
             long peerUnsentWrites,
             long silentMillis,
-            long clockSkewMillis) {}
+            long clockSkewMillis) {
+
+        public static Link down(String peer) {
+            return new Link(peer, null, false, false, null, null, 0, null, null, 0, null, 0, 0, 0);
+        }
+    }
 
     /** @param secondsUntilSnapshot until the log no longer covers its gap, at the present retention; 0 if already so */
     public record Absent(String peer, Role role, long silentSeconds, long secondsUntilSnapshot) {}

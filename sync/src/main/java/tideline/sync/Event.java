@@ -1,0 +1,67 @@
+package tideline.sync;
+
+import tideline.clock.Verdict;
+
+/** Something that an operator would want a line in the log for. */
+public sealed interface Event {
+    record LinkUp(String peer, Role role) implements Event {}
+
+    record LinkDown(String peer, String reason) implements Event {}
+
+    /** The two replicas met, and one would not have the other. */
+    record Refused(String peer, String reason) implements Event {}
+
+    record VerdictGiven(String peer, Verdict verdict) implements Event {}
+
+    record VerdictReceived(String peer, Verdict verdict) implements Event {}
+
+    /** The log was cut ahead of a stream, which ended at a block boundary. */
+    record LeaseBroken(String peer) implements Event {}
+
+    record SnapshotOffered(String peer, long firstChunk) implements Event {}
+
+    record SnapshotInstalled(String peer) implements Event {}
+
+    /** A busy depot sent this train on to another. */
+    record SentOn(String peer) implements Event {}
+
+    record StateChanged(State state) implements Event {}
+
+    /** A peer holds writes of this replica's that it lacks. */
+    record OldDisk(String peer) implements Event {}
+
+    record DiskFull(boolean full) implements Event {}
+
+    /** Writes are arriving with stamps from the future, so some replica's wall clock is wrong. */
+    record StampsAhead(String peer, long aheadMillis) implements Event {}
+
+    default String describe() {
+        return switch (this) {
+            case LinkUp(var peer, var role) -> "link to %s %s is up".formatted(role, peer);
+            case LinkDown(var peer, var reason) -> "link to %s is down: %s".formatted(peer, reason);
+            case Refused(var peer, var reason) -> "no link with %s: %s".formatted(peer, reason);
+            case VerdictGiven(var peer, var verdict) -> "verdict for %s: %s".formatted(peer, explain(verdict));
+            case VerdictReceived(var peer, var verdict) -> "verdict from %s: %s".formatted(peer, explain(verdict));
+            case LeaseBroken(var peer) -> "the log was cut ahead of the stream to " + peer;
+            case SnapshotOffered(var peer, var chunk) -> "snapshot for %s, from chunk %d".formatted(peer, chunk);
+            case SnapshotInstalled(var peer) -> "installed a snapshot from " + peer;
+            case SentOn(var peer) -> peer + " is busy, so trying another depot";
+            case StateChanged(var state) -> "state is " + state;
+            case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
+            case DiskFull(var full) -> full ? "the disk is full: refusing writes" : "the disk has room again";
+            case StampsAhead(var peer, var millis) ->
+                "writes from %s are stamped %d s ahead of this wall clock".formatted(peer, millis / 1000);
+        };
+    }
+
+    private static String explain(Verdict verdict) {
+        String reason = switch (verdict.kind()) {
+            case CURRENT -> "the maps are equal";
+            case DELTA -> "the log covers the gap";
+            case UNKNOWN -> "the requester has a clock that the source lacks, so a delta goes back too";
+            case AHEAD -> "the requester has writes that the source lacks, so a delta goes back too";
+            case BELOW_CUTOFF -> "the gap starts before the log does, so it takes a snapshot";
+        };
+        return "%s, %d writes missing (%s)".formatted(verdict.kind(), verdict.missingWrites(), reason);
+    }
+}

@@ -1,0 +1,23 @@
+package tideline.sync;
+
+/**
+ * The sizes at which a source changes its behaviour. The simulator shrinks them, to reach every path with few writes.
+ *
+ * @param liveWrites a stream that is further than this from the end of the log is a backlog, and must be admitted
+ * @param readBytes how much of the log goes into one message
+ * @param minWindowBytes how much may be unconfirmed on the slowest link
+ * @param deltaSlots how many backlogs are sent at once
+ * @param snapshotSlots how many snapshots are sent at once
+ * @param exactStreams with more trains than this, a depot stops cutting each train's own writes out of shared blocks
+ * @param fanOut a depot's children in the tree
+ */
+public record Tuning(
+        long liveWrites,
+        int readBytes,
+        int minWindowBytes,
+        int deltaSlots,
+        int snapshotSlots,
+        int exactStreams,
+        int fanOut) {
+    public static final Tuning DEFAULT = new Tuning(100_000, 1 << 20, 256 << 10, 48, 16, 8, 4);
+}

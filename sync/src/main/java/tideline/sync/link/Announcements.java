@@ -1,0 +1,118 @@
+package tideline.sync.link;
+
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.sync.Role;
+import tideline.sync.State;
+import tideline.sync.local.Context;
+import tideline.sync.local.Held;
+import tideline.sync.wire.Lack;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Stance;
+
+/** What one peer has said about itself, and what follows from that for this replica's own state. */
+final class Announcements {
+    /** The interface allows 5 s. The rest is slack for a state that is read a moment after it is worked out. */
+    private static final long GRACE_MILLIS = 4_500;
+
+    private final Context context;
+    private final Role role;
+    private final Targets targets = new Targets();
+    private Holding holding;
+    private @Nullable Heartbeat heartbeat;
+    private long heartbeatMillis;
+    private long skewMillis;
+
+    /** The peer's lack, for as long as this replica shares it. */
+    private @Nullable Lack sharedLack;
+
+    Announcements(Context context, Role role, Holding first) {
+        this.context = context;
+        this.role = role;
+        this.holding = first;
+        on(first);
+    }
+
+    void on(Holding latest) {
+        holding = latest;
+        long nowMillis = context.nowMillis();
+        boolean vouches = role == Role.DEPOT && !latest.restoring();
+        targets.announce(latest.newest(), vouches, nowMillis, latest.urgent() ? nowMillis : nowMillis + GRACE_MILLIS);
+    }
+
+    void on(Heartbeat latest, boolean streaming, Held applied) {
+        long nowMillis = context.nowMillis();
+        if (streaming) {
+            long sentMillis = heartbeat == null
+                    ? nowMillis
+                    : Math.clamp(latest.echoMillis(), nowMillis - GRACE_MILLIS, nowMillis);
+            // What a depot has just caught up on is no fresh news, and gets no grace.
+            boolean urgent = heartbeat == null || isBehind();
+            targets.announce(latest.logEnd(), sentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
+        }
+        heartbeat = latest;
+        heartbeatMillis = nowMillis;
+        skewMillis = latest.wallMillis() - context.loop().wallMillis();
+        latest.stance().lacks().stream()
+                .filter(lack -> sharedLack != null || !applied.covers(lack.witness()))
+                .min(Comparator.comparing((Lack lack) -> applied.covers(lack.witness()))
+                        .thenComparing(Lack::hops))
+                .ifPresent(lack -> sharedLack = lack);
+    }
+
+    Targets targets() {
+        return targets;
+    }
+
+    Holding holding() {
+        return holding;
+    }
+
+    @Nullable
+    Heartbeat heartbeat() {
+        return heartbeat;
+    }
+
+    @Nullable
+    Stance stance() {
+        return heartbeat == null ? null : heartbeat.stance();
+    }
+
+    long skewMillis() {
+        return skewMillis;
+    }
+
+    /** The peer's own clock, as well as it can be told from its last heartbeat; never later than the truth. */
+    long echoMillis() {
+        return heartbeat == null ? Long.MAX_VALUE : heartbeat.sentMillis() + context.nowMillis() - heartbeatMillis;
+    }
+
+    /** When this peer stops the replica from being current, unless more arrives. */
+    long dueMillis(boolean streaming) {
+        return heartbeat == null || (streaming && isBehind()) ? Long.MIN_VALUE : targets.dueMillis();
+    }
+
+    /** The depot's backlog that this replica is owed through this peer, if there is one. */
+    @Nullable
+    Lack lack(boolean streaming) {
+        long nowMillis = context.nowMillis();
+        if (!streaming || (!isBehind() && targets.positionsDueMillis() > nowMillis)) {
+            sharedLack = null;
+        }
+        if (role == Role.DEPOT && targets.overdueWrite(nowMillis) instanceof Tag witness) {
+            return new Lack(witness, 1);
+        }
+        return sharedLack == null || sharedLack.hops() == Lack.MAX_HOPS
+                ? null
+                : new Lack(sharedLack.witness(), sharedLack.hops() + 1);
+    }
+
+    /** Whether the peer is a depot that is restoring, or lacks a third depot's backlog. */
+    private boolean isBehind() {
+        return role == Role.DEPOT
+                && stance() instanceof Stance stance
+                && (stance.state() == State.RESTORING || !stance.lacks().isEmpty());
+    }
+}

@@ -1,0 +1,176 @@
+package tideline.sync.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.Status;
+import tideline.sync.local.Context;
+import tideline.sync.wire.Message.Hello;
+
+/**
+ * Keeps a depot linked to all its peers, and a train to the best one that answers.
+ *
+ * <p>A tunnel swallows attempts rather than failing them, so a new one starts about every second without waiting for
+ * the last. The time from signal to first block then does not depend on any time-out.
+ */
+final class Dialler {
+    private static final long MIN_RETRY_MILLIS = 500;
+    private static final long MAX_RETRY_MILLIS = 1_000;
+    private static final long SHUN_MILLIS = 5_000;
+
+    /** How long an attempt that is being answered, if slowly, holds off the next. */
+    private static final long PATIENCE_MILLIS = 4_000;
+
+    /** How long a train that has an answer waits for one from a depot that it prefers. */
+    private static final long PREFERENCE_MILLIS = 500;
+
+    private static final class Route {
+        final String address;
+        final List<Link> attempts = new ArrayList<>();
+
+        @Nullable
+        String name;
+
+        long nextDialMillis;
+        long shunnedUntilMillis = Long.MIN_VALUE;
+
+        Route(String address) {
+            this.address = address;
+        }
+    }
+
+    private final Context context;
+    private final Links links;
+    private final List<Route> routes;
+    private long holdUntilMillis = Long.MIN_VALUE;
+    private boolean holding;
+
+    Dialler(Context context, Links links) {
+        this.context = context;
+        this.links = links;
+        this.routes = context.settings().peers().stream().map(Route::new).toList();
+        startOver();
+    }
+
+    /** Whether any peer is configured, other than this replica itself. */
+    boolean hasPeers() {
+        return routes.stream().anyMatch(route -> !isSelf(route));
+    }
+
+    boolean hasHeardFromAll() {
+        return routes.stream().allMatch(route -> isSelf(route) || (route.name != null && links.isUp(route.name)));
+    }
+
+    boolean hasAlternatives() {
+        return routes.size() > 1;
+    }
+
+    List<Status.Link> describeUnlinked() {
+        return routes.stream()
+                .filter(route -> !isSelf(route) && (route.name == null || !links.isUp(route.name)))
+                .map(route -> Status.Link.down(route.name == null ? route.address : route.name))
+                .toList();
+    }
+
+    void pump() {
+        long nowMillis = context.nowMillis();
+        for (Route route : routes) {
+            if (isSatisfied(route)) {
+                List.copyOf(route.attempts).stream()
+                        .filter(link -> !link.hasProceeded())
+                        .forEach(link -> link.drop("not needed"));
+            } else if (greeted(route) instanceof Link link) {
+                choose(route, link);
+            } else if (nowMillis >= route.nextDialMillis && !isBeingAnswered(route)) {
+                dial(route);
+            }
+        }
+    }
+
+    void onGreeted(Link link) {
+        routes.stream().filter(route -> route.attempts.contains(link)).forEach(route -> route.name = link.name());
+    }
+
+    void onClosed(Link link) {
+        routes.forEach(route -> route.attempts.remove(link));
+        if (link.session() != null && !context.isDepot()) {
+            startOver();
+        }
+    }
+
+    void shun(Link link) {
+        for (Route route : routes) {
+            if (route.attempts.contains(link)) {
+                route.shunnedUntilMillis = context.nowMillis() + SHUN_MILLIS;
+                route.nextDialMillis = route.shunnedUntilMillis;
+            }
+        }
+    }
+
+    /** A train gives each depot a head start on the next, so that normally only the first is troubled. */
+    private void startOver() {
+        holding = false;
+        long atMillis = context.nowMillis();
+        for (Route route : routes) {
+            // Not sooner than it was due anyway, or a link that keeps breaking at once would be redialled in a spin.
+            long earliest = route.name == null ? atMillis : Math.max(atMillis, route.nextDialMillis);
+            route.nextDialMillis = Math.max(earliest, route.shunnedUntilMillis);
+            atMillis += context.isDepot() || route.shunnedUntilMillis > atMillis ? 0 : PREFERENCE_MILLIS;
+        }
+    }
+
+    private void choose(Route route, Link link) {
+        List<Route> preferred = context.isDepot() ? List.of() : routes.subList(0, routes.indexOf(route));
+        long nowMillis = context.nowMillis();
+        if (!holding && !preferred.isEmpty()) {
+            holding = true;
+            holdUntilMillis = nowMillis + PREFERENCE_MILLIS;
+            preferred.stream()
+                    .filter(better -> nowMillis >= better.shunnedUntilMillis && !isBeingAnswered(better))
+                    .forEach(this::dial);
+            context.loop().schedule(PREFERENCE_MILLIS, context::changed);
+        }
+        boolean hopeful = preferred.stream()
+                .anyMatch(better ->
+                        isBeingAnswered(better) || (nowMillis < holdUntilMillis && !better.attempts.isEmpty()));
+        if (!hopeful) {
+            holding = false;
+            link.proceed();
+        }
+    }
+
+    private void dial(Route route) {
+        long delayMillis = context.host().random().nextLong(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+        route.nextDialMillis = context.nowMillis() + delayMillis;
+        context.loop().schedule(delayMillis, context::changed);
+        route.attempts.add(links.dial(route.address));
+    }
+
+    private boolean isSatisfied(Route route) {
+        if (isSelf(route)) {
+            return true;
+        }
+        if (!context.isDepot()) {
+            return links.anyChosen(_ -> true);
+        }
+        // A peer that has restarted answers as a new instance, while the link to the old one is still timing out.
+        Hello answer = greeted(route) instanceof Link link ? link.hello() : null;
+        return links.anyChosen(
+                hello -> hello.name().equals(route.name) && (answer == null || answer.instance() == hello.instance()));
+    }
+
+    private boolean isSelf(Route route) {
+        return context.name().equals(route.name);
+    }
+
+    private static boolean isBeingAnswered(Route route) {
+        return route.attempts.stream().anyMatch(link -> link.isAnswered() && link.ageMillis() < PATIENCE_MILLIS);
+    }
+
+    private static @Nullable Link greeted(Route route) {
+        return route.attempts.stream()
+                .filter(link -> link.hello() != null && !link.hasProceeded())
+                .findFirst()
+                .orElse(null);
+    }
+}

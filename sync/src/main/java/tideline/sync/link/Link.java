@@ -1,0 +1,262 @@
+package tideline.sync.link;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.MalformedException;
+import tideline.sync.Event;
+import tideline.sync.Role;
+import tideline.sync.host.Connection;
+import tideline.sync.local.Context;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Peer;
+
+/**
+ * One connection, from its handshake to its end. Both ends say hello; the dialler, if it still wants the link, sends
+ * its map; the other answers with its own; and each says what it holds of the other's. Then a {@link Session} starts.
+ *
+ * <p>Whatever a peer sends, the worst that it can cost is this link.
+ */
+final class Link implements Connection.Listener, Peer {
+    static final long SILENCE_MILLIS = 10_000;
+
+    /** A peer may keep talking and never finish its handshake. */
+    private static final long HANDSHAKE_MILLIS = 60_000;
+
+    private final Parts parts;
+    private final Context context;
+    private final Links links;
+    private final @Nullable String address;
+    private final Codec codec = new Codec();
+    private final long openedMillis;
+    private @Nullable Connection connection;
+    private long heardMillis;
+    private boolean answered;
+    private @Nullable Hello hello;
+    private @Nullable Holding mapSent;
+    private @Nullable Holding mapReceived;
+    private @Nullable Session session;
+    private boolean closed;
+
+    /** @param address null if the peer dialled */
+    Link(Parts parts, Links links, @Nullable String address) {
+        this.parts = parts;
+        this.context = parts.context();
+        this.links = links;
+        this.address = address;
+        openedMillis = context.nowMillis();
+        heardMillis = openedMillis;
+    }
+
+    void open(Connection opened) {
+        connection = opened;
+        send(new Hello(
+                context.name(),
+                context.settings().role(),
+                parts.instance(),
+                parts.fleet().membership()));
+    }
+
+    /** The dialler's choice of this connection, among those that have said hello. */
+    void proceed() {
+        ClockMap newest = context.newest();
+        boolean needsSnapshot = mapReceived != null
+                && !context.coverage(mapReceived.newest())
+                        .covers(context.log().extent().oldest());
+        mapSent = new Holding(newest, links.isRestoring(), true, needsSnapshot);
+        send(mapSent);
+    }
+
+    @Nullable
+    String address() {
+        return address;
+    }
+
+    @Nullable
+    Hello hello() {
+        return hello;
+    }
+
+    @Nullable
+    Session session() {
+        return session;
+    }
+
+    boolean hasProceeded() {
+        return mapSent != null;
+    }
+
+    /** Whether anything at all has come back, which on a black-holed route nothing does. */
+    boolean isAnswered() {
+        return answered;
+    }
+
+    long heardMillis() {
+        return heardMillis;
+    }
+
+    long silentMillis() {
+        return context.nowMillis() - heardMillis;
+    }
+
+    long ageMillis() {
+        return context.nowMillis() - openedMillis;
+    }
+
+    void dropIfSilent() {
+        if (silentMillis() >= SILENCE_MILLIS || (session == null && ageMillis() >= HANDSHAKE_MILLIS)) {
+            drop("it fell silent");
+        }
+    }
+
+    void refuse(String reason) {
+        send(new Refusal(reason));
+        onRefused(reason);
+    }
+
+    @Override
+    public String name() {
+        return Objects.requireNonNull(hello).name();
+    }
+
+    @Override
+    public Role role() {
+        return Objects.requireNonNull(hello).role();
+    }
+
+    @Override
+    public void send(Message message) {
+        if (connection != null && !closed) {
+            byte[][] frame = codec.encode(message);
+            for (byte[] part : frame) {
+                parts.sink().counters().bytesSent += part.length;
+            }
+            connection.send(frame);
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return connection != null && connection.isWritable();
+    }
+
+    @Override
+    public void drop(String reason) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        if (connection != null) {
+            connection.close();
+        }
+        if (session != null) {
+            session.close();
+            context.report(new Event.LinkDown(name(), reason));
+        }
+        links.onClosed(this);
+    }
+
+    @Override
+    public void onBytes(int count) {
+        // After a pause of this process, what was buffered meanwhile must not make a dead link look alive.
+        dropIfSilent();
+        heardMillis = context.nowMillis();
+        answered = true;
+        parts.sink().counters().bytesReceived += count;
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+        if (closed) {
+            return;
+        }
+        try {
+            Message message = codec.decode(frame);
+            if (session != null) {
+                session.on(message);
+            } else {
+                handshake(message);
+            }
+        } catch (MalformedException e) {
+            String problem = "it broke the protocol: " + e.getMessage();
+            if (session == null) {
+                refuse(problem);
+            }
+            drop(problem);
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        if (session != null && !closed) {
+            session.outbound().pump();
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        drop(reason);
+    }
+
+    private void handshake(Message message) {
+        if (message instanceof Refusal(var reason)) {
+            onRefused("it says: " + reason.replaceAll("\\p{Cntrl}", " ").substring(0, Math.min(200, reason.length())));
+        } else if (message instanceof Hello first && hello == null) {
+            hello = first;
+            greet(first);
+        } else if (message instanceof Holding holding
+                && hello != null
+                && mapReceived == null
+                && hasProceeded() == (address != null)) {
+            mapReceived = holding;
+            answer(hello, holding);
+        } else if (message instanceof Common common && mapSent != null && mapReceived != null) {
+            session = new Session(parts, links, this, mapSent, mapReceived, common);
+            context.report(new Event.LinkUp(name(), role()));
+            links.onUp(session, mapSent, common);
+        } else {
+            throw new MalformedException("handshake out of order");
+        }
+    }
+
+    private void greet(Hello peer) {
+        String proven = Objects.requireNonNull(connection).provenName();
+        if (proven != null && !proven.equals(peer.name())) {
+            refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
+        } else if (peer.role() == Role.TRAIN && !context.isDepot()) {
+            refuse("trains link only with depots");
+        } else if (!peer.name().equals(context.name()) && !parts.fleet().admits(peer.name(), peer.membership())) {
+            refuse("%s and %s belong to different fleets".formatted(peer.name(), context.name()));
+        } else {
+            links.onGreeted(this);
+        }
+    }
+
+    private void answer(Hello peer, Holding theirs) {
+        if (address == null && !links.makeRoomFor(this)) {
+            drop("there is a link already");
+            return;
+        }
+        parts.fleet().join(peer.name(), peer.role(), peer.membership());
+        if (address == null) {
+            proceed();
+        }
+        ClockMap newest = context.newest();
+        Coverage held = context.coverage(newest);
+        ClockMap heads = ClockMap.of(
+                theirs.newest().heads().stream().filter(held::covers).toList());
+        send(new Common(heads, newest.writtenBy(peer.name(), context.lineage())));
+    }
+
+    private void onRefused(String reason) {
+        context.report(new Event.Refused(hello != null ? hello.name() : Objects.toString(address, "a caller"), reason));
+        links.onRefused(this);
+        drop(reason);
+    }
+}

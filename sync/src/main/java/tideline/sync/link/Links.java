@@ -1,0 +1,291 @@
+package tideline.sync.link;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.Event;
+import tideline.sync.Status;
+import tideline.sync.host.Connection;
+import tideline.sync.local.Context;
+import tideline.sync.local.MemoKeeper;
+import tideline.sync.receive.Installation;
+import tideline.sync.wire.Lack;
+import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Stance;
+
+/** All of a replica's links, and the decisions that need a view of them all. */
+public final class Links implements Installation.Barrier {
+    private static final int MOST_LINKS = 8_192;
+    private static final long MAP_INTERVAL_MILLIS = 1_000;
+
+    /** A depot with many standby links sends its map down only this many of them at each tick. */
+    private static final int STANDBY_MAPS_A_TICK = 3;
+
+    private static final long SENT_ON_INTERVAL_MILLIS = 60_000;
+
+    private final Parts parts;
+    private final Context context;
+    private final Standing standing;
+    private final MemoKeeper memo;
+    private final Dialler dialler;
+    private final Tree tree;
+    private final Absences absences;
+    private final List<Link> links = new ArrayList<>();
+
+    /** Replaced, never changed, so that a link may close while they are being visited. Oldest first. */
+    private List<Session> sessions = List.of();
+
+    private boolean toldRestoring;
+    private long maySendOnMillis;
+    private long firstUpMillis;
+
+    public Links(Parts parts, Standing standing, MemoKeeper memo) {
+        this.parts = parts;
+        this.context = parts.context();
+        this.standing = standing;
+        this.memo = memo;
+        dialler = new Dialler(context, this);
+        tree = new Tree(context);
+        absences = new Absences(context);
+        toldRestoring = standing.isRestoring();
+        maySendOnMillis = context.nowMillis();
+    }
+
+    public Connection.Listener accept(Connection connection) {
+        Link link = new Link(parts, this, null);
+        links.add(link);
+        link.open(connection);
+        if (links.size() > MOST_LINKS) {
+            link.refuse(context.name() + " has too many links");
+        }
+        return link;
+    }
+
+    /** Does whatever the latest changes have made possible. */
+    public void settle() {
+        dialler.pump();
+        tree.choose(sessions, parts.sink().turn().isTaken());
+        publish();
+        if (toldRestoring != standing.isRestoring()) {
+            toldRestoring = standing.isRestoring();
+            sessions.forEach(session -> session.sendMap(true));
+        }
+        beat();
+        parts.source().feed().advance();
+        sessions.forEach(Session::pump);
+    }
+
+    public void tick() {
+        List.copyOf(links).forEach(Link::dropIfSilent);
+        sessions.forEach(session -> session.outbound().renewLease());
+        parts.source()
+                .upkeep()
+                .expectFellowDepots(context.isDepot()
+                        && (dialler.hasPeers() || sessions.stream().anyMatch(Session::isDepot)));
+        exchangeMaps();
+        leaveBusyDepot();
+    }
+
+    public void closeAll() {
+        List.copyOf(links).forEach(link -> link.drop("this replica is stopping"));
+    }
+
+    public List<Status.Link> describe() {
+        return Stream.concat(sessions.stream().map(Session::describe), dialler.describeUnlinked().stream())
+                .toList();
+    }
+
+    public List<Status.Absent> describeAbsent() {
+        return absences.describe();
+    }
+
+    public boolean isDepotCutOff() {
+        return !context.isDepot()
+                && sessions.stream()
+                        .anyMatch(session -> session.heard().stance() instanceof Stance stance && stance.cutOff());
+    }
+
+    @Override
+    public void beforeInstall() {
+        sessions.forEach(session -> session.outbound().suspend(true));
+    }
+
+    @Override
+    public void afterInstall(boolean installed) {
+        for (Session session : sessions) {
+            session.outbound().suspend(false);
+            if (installed) {
+                // The log's end has not moved, so only a map can tell the peers how much more there is here now.
+                session.sendMap(true);
+            }
+        }
+    }
+
+    Link dial(String address) {
+        Link link = new Link(parts, this, address);
+        links.add(link);
+        link.open(context.host().network().dial(address, link));
+        return link;
+    }
+
+    void onGreeted(Link link) {
+        dialler.onGreeted(link);
+        if (link.name().equals(context.name())) {
+            link.drop("it is this replica");
+        }
+        context.changed();
+    }
+
+    void onRefused(Link link) {
+        dialler.shun(link);
+    }
+
+    /** Whether an accepted link may go on. Two depots may dial each other at once, and must keep the same link. */
+    boolean makeRoomFor(Link accepted) {
+        for (Link other : List.copyOf(links)) {
+            if (other != accepted && other.hasProceeded() && isSameInstance(other.hello(), accepted.hello())) {
+                if (other.address() != null && context.name().compareTo(accepted.name()) < 0) {
+                    return false;
+                }
+                other.drop("it has dialled again");
+            }
+        }
+        return true;
+    }
+
+    void onUp(Session session, Holding sent, Common common) {
+        firstUpMillis = sessions.stream().anyMatch(Session::isDepot) ? firstUpMillis : context.nowMillis();
+        sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
+        absences.returned(session.link().name());
+        if (parts.logged().firstMissing(common.yours(), 0) < common.yours().size()) {
+            standing.onOldDisk(session.link().name(), dialler);
+        }
+        // The map that opened the link may have been overtaken by a snapshot, or by the end of restoring.
+        if (sent.restoring() != isRestoring()
+                || !context.coverage(sent.newest())
+                        .covers(context.log().extent().oldest())) {
+            session.sendMap(true);
+        }
+        reconsider();
+    }
+
+    void onClosed(Link link) {
+        links.remove(link);
+        dialler.onClosed(link);
+        if (link.session() instanceof Session closed) {
+            sessions = sessions.stream().filter(session -> session != closed).toList();
+            if (!isUp(link.name())) {
+                absences.left(link);
+            }
+            publish();
+        }
+        context.changed();
+    }
+
+    /** Something was heard that may make the published state untrue, which cannot wait for the next settling. */
+    void reconsider() {
+        publish();
+        context.changed();
+    }
+
+    boolean isRestoring() {
+        return standing.isRestoring();
+    }
+
+    boolean isUp(String name) {
+        return sessions.stream().anyMatch(session -> session.link().name().equals(name));
+    }
+
+    /** Whether there is a link to such a peer that is up, or is about to be. */
+    boolean anyChosen(Predicate<Hello> peer) {
+        return links.stream()
+                .anyMatch(link -> link.hasProceeded() && link.hello() instanceof Hello hello && peer.test(hello));
+    }
+
+    /** A depot that installs a snapshot forces one on each of its trains, so it first tries every hope of a delta. */
+    boolean settlesForSnapshotFrom(Session offering) {
+        if (!context.isDepot()) {
+            return true;
+        }
+        long nowMillis = context.nowMillis();
+        boolean othersMayYetAnswer = !dialler.hasHeardFromAll() && nowMillis - firstUpMillis < Tree.GRAFT_MILLIS;
+        return !othersMayYetAnswer
+                && sessions.stream()
+                        .filter(other -> other != offering && other.isDepot())
+                        .filter(other ->
+                                !offering.isDepot() || !other.heard().holding().needsSnapshot())
+                        .noneMatch(other -> other.heard().targets().overdueWrite(nowMillis) != null);
+    }
+
+    private void publish() {
+        sessions.forEach(Session::updateTargets);
+        standing.publish(sessions, dialler, memo);
+    }
+
+    private void beat() {
+        record Owed(Session by, Lack lack) {}
+        List<Owed> owed = new ArrayList<>();
+        for (Session session : sessions) {
+            if (session.heard().lack(session.isStreaming()) instanceof Lack lack && context.isDepot()) {
+                owed.add(new Owed(session, lack));
+            }
+        }
+        owed.sort(Comparator.comparing(each -> each.lack().hops()));
+        Standing.Report report = standing.report();
+        for (Session session : sessions) {
+            // No peer is told what is owed by itself.
+            session.beat(
+                    report,
+                    owed.isEmpty()
+                            ? List.of()
+                            : owed.stream()
+                                    .filter(each -> each.by() != session)
+                                    .limit(Lack.MOST_IN_A_HEARTBEAT)
+                                    .map(Owed::lack)
+                                    .toList());
+        }
+    }
+
+    /** Positions say all that a streaming train needs, but depots need maps to find what the tree fails to bring. */
+    private void exchangeMaps() {
+        long dueMillis = context.nowMillis() - MAP_INTERVAL_MILLIS;
+        List<Session> stale = sessions.stream()
+                .filter(session -> session.mapSentMillis() <= dueMillis)
+                .filter(session -> !session.isStreaming() || (session.isDepot() && context.isDepot()))
+                .filter(session -> !session.knowsMap())
+                .sorted(Comparator.comparing(Session::mapSentMillis))
+                .toList();
+        Stream.concat(
+                        stale.stream().filter(Session::isStreaming),
+                        stale.stream().filter(session -> !session.isStreaming()).limit(STANDBY_MAPS_A_TICK))
+                .forEach(session -> session.sendMap(false));
+    }
+
+    /** A train goes only once its own writes are safe, and seldom, so that in a storm it does not wander for ever. */
+    private void leaveBusyDepot() {
+        if (context.isDepot() || !dialler.hasAlternatives() || context.nowMillis() < maySendOnMillis) {
+            return;
+        }
+        for (Session session : sessions) {
+            if (session.inbound().isKeptWaiting()
+                    && parts.source().confirmations().unsentWrites() == 0) {
+                maySendOnMillis = context.nowMillis() + SENT_ON_INTERVAL_MILLIS;
+                context.report(new Event.SentOn(session.link().name()));
+                dialler.shun(session.link());
+                session.link().drop("it is busy");
+            }
+        }
+    }
+
+    private static boolean isSameInstance(@Nullable Hello one, @Nullable Hello other) {
+        return one != null
+                && other != null
+                && one.instance() == other.instance()
+                && one.name().equals(other.name());
+    }
+}

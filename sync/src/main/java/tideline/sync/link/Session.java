@@ -1,0 +1,229 @@
+package tideline.sync.link;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.MalformedException;
+import tideline.clock.Spans;
+import tideline.sync.Role;
+import tideline.sync.Status;
+import tideline.sync.local.Context;
+import tideline.sync.receive.Inbound;
+import tideline.sync.send.Outbound;
+import tideline.sync.wire.Lack;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Message.ToRequester;
+import tideline.sync.wire.Message.ToSource;
+
+/** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
+final class Session implements Inbound.Link {
+    private static final long HEARTBEAT_MILLIS = 1_000;
+
+    private final Parts parts;
+    private final Context context;
+    private final Links links;
+    private final Link link;
+    private final Announcements heard;
+    private final Inbound inbound;
+    private final Outbound outbound;
+    private final Tree.Tally tally = new Tree.Tally();
+    private boolean wanted;
+    private @Nullable Stance stanceSent;
+    private long heartbeatSentMillis;
+    private ClockMap mapSent;
+    private long mapSentMillis;
+
+    Session(Parts parts, Links links, Link link, Holding sent, Holding received, Common common) {
+        this.parts = parts;
+        this.context = parts.context();
+        this.links = links;
+        this.link = link;
+        heard = new Announcements(context, link.role(), received);
+        inbound = new Inbound(parts.sink(), link, this);
+        outbound = new Outbound(parts.source(), link, common);
+        outbound.suspend(parts.sink().installation().isMerging());
+        mapSent = sent.newest();
+        mapSentMillis = context.nowMillis();
+        credit(received);
+    }
+
+    Link link() {
+        return link;
+    }
+
+    Announcements heard() {
+        return heard;
+    }
+
+    Inbound inbound() {
+        return inbound;
+    }
+
+    Outbound outbound() {
+        return outbound;
+    }
+
+    Tree.Tally tally() {
+        return tally;
+    }
+
+    boolean isDepot() {
+        return link.role() == Role.DEPOT;
+    }
+
+    boolean isStreaming() {
+        return wanted || (heard.stance() instanceof Stance stance && stance.wantsStream());
+    }
+
+    void want(boolean stream) {
+        wanted = stream;
+    }
+
+    void on(Message message) {
+        switch (message) {
+            case ToSource toSource -> outbound.on(toSource);
+            case ToRequester toRequester -> inbound.on(toRequester);
+            case Holding holding -> {
+                heard.on(holding);
+                credit(holding);
+                links.reconsider();
+            }
+            case Heartbeat heartbeat -> {
+                heard.on(heartbeat, wanted || heartbeat.stance().wantsStream(), parts.applied());
+                if (!parts.fleet()
+                        .agreesWith(link.name(), link.role(), heartbeat.stance().membership())) {
+                    link.drop("it has joined another fleet");
+                }
+                links.reconsider();
+            }
+            case Hello _, Common _, Refusal _ -> throw new MalformedException("a second handshake");
+        }
+    }
+
+    void updateTargets() {
+        if (!isStreaming()) {
+            heard.targets().forgetPositions();
+        }
+        heard.targets().update(parts.logged(), parts.applied(), parts.sink().applier());
+    }
+
+    void pump() {
+        inbound.pump(isStreaming());
+        outbound.pump();
+    }
+
+    /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
+    void beat(Standing.Report report, List<Lack> lacks) {
+        Stance stance = new Stance(
+                report.state(), report.cutOff(), wanted, lacks, parts.fleet().membership(), report.newFleetRadius());
+        long nowMillis = context.nowMillis();
+        if (stanceSent == null || isNews(stanceSent, stance) || nowMillis - heartbeatSentMillis >= HEARTBEAT_MILLIS) {
+            stanceSent = stance;
+            heartbeatSentMillis = nowMillis;
+            long logEnd = context.log().extent().end();
+            long unsent = parts.source().confirmations().unsentWrites();
+            link.send(
+                    new Heartbeat(nowMillis, heard.echoMillis(), context.loop().wallMillis(), logEnd, unsent, stance));
+            outbound.announce(logEnd);
+        }
+    }
+
+    long mapSentMillis() {
+        return mapSentMillis;
+    }
+
+    boolean knowsMap() {
+        return mapSent.equals(context.newest());
+    }
+
+    void sendMap(boolean urgent) {
+        mapSent = context.newest();
+        mapSentMillis = context.nowMillis();
+        boolean needsSnapshot = !heldByPeer().covers(context.log().extent().oldest());
+        link.send(new Holding(mapSent, links.isRestoring(), urgent, needsSnapshot));
+    }
+
+    void close() {
+        inbound.close();
+        outbound.close();
+    }
+
+    Status.Link describe() {
+        Heartbeat heartbeat = heard.heartbeat();
+        long missing = inbound.missingWrites()
+                + (isDepot() && isStreaming() ? parts.sink().applier().unappliedWrites() : 0);
+        return new Status.Link(
+                link.name(),
+                link.role(),
+                true,
+                isStreaming(),
+                heartbeat == null ? null : heartbeat.stance().state(),
+                inbound.verdict() == null ? null : inbound.verdict().kind().toString(),
+                missing,
+                inbound.etaSeconds(),
+                outbound.verdict() == null ? null : outbound.verdict().kind().toString(),
+                outbound.missingWrites(),
+                outbound.etaSeconds(),
+                heartbeat == null ? 0 : heartbeat.unsentWrites(),
+                link.silentMillis(),
+                heard.skewMillis());
+    }
+
+    @Override
+    public long announcedEnd() {
+        return heard.heartbeat() instanceof Heartbeat heartbeat ? heartbeat.logEnd() : 0;
+    }
+
+    @Override
+    public Coverage heldByPeer() {
+        return outbound.heldBy(heard.holding().newest());
+    }
+
+    @Override
+    public void sent(Spans spans) {
+        outbound.credit(spans);
+    }
+
+    @Override
+    public void logged(long through, long logEnd) {
+        heard.targets().logged(through, logEnd);
+    }
+
+    @Override
+    public void counted(long freshWrites, long duplicates) {
+        tally.count(freshWrites, duplicates, context.nowMillis());
+    }
+
+    @Override
+    public boolean settlesForSnapshot() {
+        return links.settlesForSnapshotFrom(this);
+    }
+
+    private void credit(Holding holding) {
+        outbound.credit(holding.newest());
+        parts.source().confirmations().confirm(heldByPeer());
+        if (isDepot()) {
+            parts.source().upkeep().noteHeldByDepot(heldByPeer());
+        }
+    }
+
+    /** A lack's witness changes all the time, and is worth no heartbeat of its own. */
+    private static boolean isNews(Stance before, Stance now) {
+        return before.state() != now.state()
+                || before.wantsStream() != now.wantsStream()
+                || before.newFleetRadius() != now.newFleetRadius()
+                || !before.membership().equals(now.membership())
+                || !hopsOf(before).equals(hopsOf(now));
+    }
+
+    private static List<Integer> hopsOf(Stance stance) {
+        return stance.lacks().stream().map(Lack::hops).toList();
+    }
+}

@@ -1,0 +1,139 @@
+package tideline.sync.link;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.sync.local.Applier;
+import tideline.sync.local.Held;
+
+/**
+ * What one peer has announced that is not yet readable here, and by when it should be. A replica is current only while
+ * none of it is overdue. Announcements are maps, or positions in the peer's log while that is being streamed.
+ */
+final class Targets {
+    static final long NEVER = Long.MAX_VALUE;
+
+    /** More than are ever announced within the grace, so the ones that get merged are overdue anyway. */
+    private static final int MOST_KEPT = 12;
+
+    private static final class MapTarget {
+        final ClockMap map;
+        final boolean vouches;
+        long announcedMillis;
+        long dueMillis;
+        int firstUnlogged;
+        int firstUnapplied;
+
+        MapTarget(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
+            this.map = map;
+            this.vouches = vouches;
+            this.announcedMillis = announcedMillis;
+            this.dueMillis = dueMillis;
+        }
+    }
+
+    private record PositionTarget(long position, long announcedMillis, long dueMillis) {}
+
+    /** The peer's log before {@code through} is in the local log before {@code logEnd}. */
+    private record Mark(long through, long logEnd) {}
+
+    private final Deque<MapTarget> maps = new ArrayDeque<>();
+    private final Deque<PositionTarget> positions = new ArrayDeque<>();
+    private final Deque<Mark> unapplied = new ArrayDeque<>();
+    private long readableThrough = -1;
+    private long metMillis = Long.MIN_VALUE;
+    private boolean vouched;
+
+    /** @param vouches whether it is the map of a depot that is not restoring */
+    void announce(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
+        maps.add(new MapTarget(map, vouches, announcedMillis, dueMillis));
+        if (maps.size() > MOST_KEPT) {
+            MapTarget oldest = maps.remove();
+            maps.element().announcedMillis = oldest.announcedMillis;
+            maps.element().dueMillis = Math.min(oldest.dueMillis, maps.element().dueMillis);
+        }
+    }
+
+    void announce(long position, long announcedMillis, long dueMillis) {
+        positions.add(new PositionTarget(position, announcedMillis, dueMillis));
+        if (positions.size() > MOST_KEPT) {
+            PositionTarget oldest = positions.remove();
+            PositionTarget next = positions.remove();
+            positions.addFirst(new PositionTarget(
+                    next.position(), next.announcedMillis(), Math.min(oldest.dueMillis(), next.dueMillis())));
+        }
+    }
+
+    void logged(long through, long logEnd) {
+        unapplied.add(new Mark(through, logEnd));
+    }
+
+    /** Positions mean nothing without a stream. */
+    void forgetPositions() {
+        positions.clear();
+    }
+
+    /** Crosses off what has become readable. */
+    void update(Held logged, Held applied, Applier applier) {
+        while (!unapplied.isEmpty() && applier.hasApplied(unapplied.element().logEnd())) {
+            readableThrough = Math.max(readableThrough, unapplied.remove().through());
+        }
+        while (!positions.isEmpty() && positions.element().position() <= readableThrough) {
+            metMillis = Math.max(metMillis, positions.remove().announcedMillis());
+        }
+        while (!maps.isEmpty()) {
+            MapTarget target = maps.element();
+            target.firstUnlogged = logged.firstMissing(target.map, target.firstUnlogged);
+            target.firstUnapplied = applied.firstMissing(target.map, target.firstUnapplied);
+            if (target.firstUnapplied < target.map.size()) {
+                break;
+            }
+            vouched |= target.vouches;
+            metMillis = Math.max(metMillis, maps.remove().announcedMillis);
+        }
+    }
+
+    /** When the replica stops being current, unless more arrives. */
+    long dueMillis() {
+        return Math.min(mapsDueMillis(), positionsDueMillis());
+    }
+
+    long positionsDueMillis() {
+        return positions.stream().mapToLong(PositionTarget::dueMillis).min().orElse(NEVER);
+    }
+
+    /** A write of an overdue map that is not yet readable, if there is one. */
+    @Nullable
+    Tag overdueWrite(long nowMillis) {
+        MapTarget target = maps.peek();
+        return target == null || mapsDueMillis() > nowMillis
+                ? null
+                : new Tag(target.map.clock(target.firstUnapplied), target.map.tick(target.firstUnapplied));
+    }
+
+    /** Since when the peer has been known to hold writes that have not even reached the log. */
+    long owedSinceMillis() {
+        MapTarget target = maps.peek();
+        return target == null || target.firstUnlogged == target.map.size() ? NEVER : target.announcedMillis;
+    }
+
+    /** When the latest announcement that has been met was made. */
+    long metMillis() {
+        return metMillis;
+    }
+
+    /** Whether this replica has caught up with the peer at a time when that was a depot, and not restoring. */
+    boolean hasVouched() {
+        return vouched;
+    }
+
+    private long mapsDueMillis() {
+        long dueMillis = NEVER;
+        for (MapTarget target : maps) {
+            dueMillis = Math.min(dueMillis, target.dueMillis);
+        }
+        return dueMillis;
+    }
+}

@@ -1,0 +1,121 @@
+package tideline.sync.link;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.local.Context;
+
+/**
+ * Chooses the links that carry writes, so that each write reaches each replica about once. No messages are needed.
+ *
+ * <p>A depot lines up the linked depots whose names sort before its own, and takes as its parent the one that a heap
+ * would give it. Parents always sort first, so there is no cycle; and when all can reach all, every depot sees the same
+ * heap. When they cannot, the tree may be a forest. So a depot that is not getting what a standby peer announces
+ * <em>grafts</em> that link on, and prunes it again once it brings duplicates, or nothing.
+ */
+final class Tree {
+    /** How long a standby peer's writes get to arrive through the tree. */
+    static final long GRAFT_MILLIS = 2_000;
+
+    private static final long REVIEW_MILLIS = 2_000;
+    private static final long IDLE_MILLIS = 30_000;
+
+    /** What a link has brought since the last review. */
+    static final class Tally {
+        private long freshWrites;
+        private long duplicates;
+        private long usefulMillis;
+
+        void count(long fresh, long held, long nowMillis) {
+            freshWrites += fresh;
+            duplicates += held;
+            usefulMillis = fresh > 0 ? nowMillis : usefulMillis;
+        }
+    }
+
+    private final Context context;
+    private final List<Session> grafts = new ArrayList<>();
+    private long reviewMillis;
+    private long nextGraftMillis;
+
+    Tree(Context context) {
+        this.context = context;
+        this.reviewMillis = context.nowMillis();
+        this.nextGraftMillis = reviewMillis;
+    }
+
+    void choose(List<Session> sessions, boolean isFetchingBacklog) {
+        grafts.retainAll(sessions);
+        Session parent = parentAmong(sessions);
+        if (context.nowMillis() >= reviewMillis) {
+            prune(sessions);
+        }
+        if (context.nowMillis() >= nextGraftMillis && !isFetchingBacklog) {
+            graft(sessions);
+        }
+        for (Session session : sessions) {
+            // A backlog is finished from where it was begun, however the tree changes meanwhile.
+            session.want(session == parent
+                    || grafts.contains(session)
+                    || (session.isDepot() && session.inbound().holdsTurn()));
+        }
+    }
+
+    private @Nullable Session parentAmong(List<Session> sessions) {
+        if (!context.isDepot()) {
+            return sessions.isEmpty() ? null : sessions.getFirst();
+        }
+        List<Session> earlier = new ArrayList<>();
+        // Of two links to one name, the later is to the instance that is still running.
+        sessions.reversed().stream()
+                .filter(session -> session.isDepot() && session.link().name().compareTo(context.name()) < 0)
+                .sorted(Comparator.comparing(session -> session.link().name()))
+                .forEach(session -> {
+                    if (earlier.isEmpty()
+                            || !earlier.getLast()
+                                    .link()
+                                    .name()
+                                    .equals(session.link().name())) {
+                        earlier.add(session);
+                    }
+                });
+        return earlier.isEmpty()
+                ? null
+                : earlier.get((earlier.size() - 1) / context.tuning().fanOut());
+    }
+
+    private void graft(List<Session> sessions) {
+        long nowMillis = context.nowMillis();
+        sessions.stream()
+                .filter(session -> !session.isStreaming()
+                        && session.heard().targets().owedSinceMillis() <= nowMillis - GRAFT_MILLIS)
+                .min(Comparator.comparing(
+                                (Session session) -> session.heard().holding().needsSnapshot())
+                        .thenComparing(session -> session.heard().targets().owedSinceMillis()))
+                .ifPresent(session -> {
+                    grafts.add(session);
+                    session.tally().usefulMillis = nowMillis;
+                    nextGraftMillis = nowMillis + GRAFT_MILLIS;
+                    reviewMillis = nowMillis + REVIEW_MILLIS;
+                });
+    }
+
+    private void prune(List<Session> sessions) {
+        long nowMillis = context.nowMillis();
+        reviewMillis = nowMillis + REVIEW_MILLIS;
+        long fresh = 0;
+        long duplicates = 0;
+        for (Session session : sessions) {
+            Tally tally = session.tally();
+            fresh += session.isDepot() ? tally.freshWrites : 0;
+            duplicates += session.isDepot() ? tally.duplicates : 0;
+            tally.freshWrites = 0;
+            tally.duplicates = 0;
+        }
+        if (!grafts.isEmpty() && duplicates * 20 > fresh) {
+            grafts.removeLast();
+        }
+        grafts.removeIf(graft -> nowMillis - graft.tally().usefulMillis > IDLE_MILLIS);
+    }
+}

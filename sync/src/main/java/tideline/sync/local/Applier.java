@@ -1,0 +1,95 @@
+package tideline.sync.local;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import tideline.record.block.Block;
+import tideline.sync.host.Lane;
+
+/**
+ * Makes logged remote writes readable, in log order and in batches. A write costs the store far less in a large batch,
+ * so while a backlog is arriving it waits a little for one to form.
+ *
+ * <p>Its queue is bounded: when that is full nothing more is logged or confirmed, and the senders' windows close. The
+ * same bound keeps short the replay after a crash.
+ */
+public final class Applier {
+    private static final long GATHER_MILLIS = 1_000;
+    private static final long RETRY_MILLIS = 500;
+
+    private record Logged(List<Block> blocks, long rawBytes, long logEnd) {}
+
+    private final Context context;
+    private final Deque<Logged> waiting = new ArrayDeque<>();
+    private final List<Logged> applying = new ArrayList<>();
+    private long waitingBytes;
+    private long waitingSinceMillis;
+    private boolean moreIsComing;
+
+    public Applier(Context context) {
+        this.context = context;
+    }
+
+    /** Whether every remote write logged before this position is readable. */
+    public boolean hasApplied(long logEnd) {
+        Logged oldest = applying.isEmpty() ? waiting.peek() : applying.getFirst();
+        return oldest == null || oldest.logEnd() > logEnd;
+    }
+
+    public long unappliedWrites() {
+        return count(applying) + count(waiting);
+    }
+
+    public void applyNext() {
+        boolean gathering = moreIsComing && hasRoom() && context.nowMillis() - waitingSinceMillis < GATHER_MILLIS;
+        if (waiting.isEmpty() || !applying.isEmpty() || gathering) {
+            return;
+        }
+        for (long bytes = 0; bytes < context.store().batchLimitBytes() && !waiting.isEmpty(); ) {
+            Logged next = waiting.remove();
+            applying.add(next);
+            bytes += next.rawBytes();
+            waitingBytes -= next.rawBytes();
+        }
+        apply(applying.stream().flatMap(logged -> logged.blocks().stream()).toList());
+        context.changed();
+    }
+
+    boolean hasRoom() {
+        return waitingBytes < context.store().batchLimitBytes();
+    }
+
+    void add(List<Block> blocks, long logEnd, boolean backlog) {
+        moreIsComing = backlog;
+        if (blocks.isEmpty()) {
+            return;
+        }
+        if (waiting.isEmpty()) {
+            waitingSinceMillis = context.nowMillis();
+        }
+        waiting.add(
+                new Logged(blocks, blocks.stream().mapToLong(Block::rawBytes).sum(), logEnd));
+        waitingBytes += waiting.getLast().rawBytes();
+    }
+
+    private void apply(List<Block> blocks) {
+        context.loop()
+                .offload(Lane.APPLY, () -> Room.suffices(() -> context.store().apply(blocks)), applied -> {
+                    if (applied) {
+                        applying.clear();
+                        context.changed();
+                    } else {
+                        context.loop().schedule(RETRY_MILLIS, () -> apply(blocks));
+                    }
+                });
+    }
+
+    private static long count(Iterable<Logged> batches) {
+        long writes = 0;
+        for (Logged logged : batches) {
+            writes += logged.blocks().stream().mapToLong(Block::writeCount).sum();
+        }
+        return writes;
+    }
+}

@@ -1,0 +1,201 @@
+package tideline.sync.local;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.record.DiskFullException;
+import tideline.record.Edit;
+import tideline.record.Write;
+import tideline.sync.Event;
+import tideline.sync.WriteOutcome;
+import tideline.sync.host.Lane;
+
+/**
+ * Group commit. Whatever arrives during one fsync shares the next: all waiting client writes, and only a slice of any
+ * backlog, so that clients never queue behind a catch-up.
+ */
+public final class Committer {
+    private static final int MAX_EDITS = 10_000;
+    private static final long MAX_REMOTE_BYTES = 1 << 20;
+    private static final long RETRY_MILLIS = 500;
+
+    private record Request(List<Edit> edits, Consumer<WriteOutcome> done) {}
+
+    private final Context context;
+    private final Scribe scribe;
+    private final Applier applier;
+    private final Confirmations confirmations;
+    private final Deque<Request> requests = new ArrayDeque<>();
+    private final Deque<Delivery> deliveries = new ArrayDeque<>();
+    private List<Delivery> logging = List.of();
+    private boolean committing;
+    private boolean deliveriesHeld;
+    private boolean diskFull;
+    private long retryDeliveriesMillis;
+
+    public Committer(Context context, Applier applier, Confirmations confirmations) {
+        this.context = context;
+        this.scribe = new Scribe(context);
+        this.applier = applier;
+        this.confirmations = confirmations;
+    }
+
+    public void write(List<Edit> edits, Consumer<WriteOutcome> done) {
+        requests.add(new Request(edits, done));
+        commitNext();
+    }
+
+    public void deliver(Delivery delivery) {
+        deliveries.add(delivery);
+        commitNext();
+    }
+
+    /** Forgets what closed streams delivered, unless it is already being logged. */
+    public void dropOrphans() {
+        deliveries.removeIf(delivery -> delivery.origin().isClosed());
+    }
+
+    /** Whether blocks of a closed stream are still on their way into the log. */
+    public boolean isLoggingOrphans() {
+        return logging.stream().anyMatch(delivery -> delivery.origin().isClosed());
+    }
+
+    public boolean isLoggingDeliveries() {
+        return !logging.isEmpty();
+    }
+
+    /** Stops or resumes logging remote writes. Local writes go on. */
+    public void holdDeliveries(boolean held) {
+        deliveriesHeld = held;
+    }
+
+    /** Whether the last attempt to log something found no room. */
+    public boolean isDiskFull() {
+        return diskFull;
+    }
+
+    /** Raises the log's maps to a snapshot that the store has installed, waiting for room if need be. */
+    public void raise(ClockMap installed, Runnable then) {
+        context.loop().offload(Lane.COMMIT, () -> Room.suffices(() -> scribe.raise(installed)), raised -> {
+            if (raised) {
+                then.run();
+            } else {
+                context.loop().schedule(RETRY_MILLIS, () -> raise(installed, then));
+            }
+        });
+    }
+
+    public void commitNext() {
+        if (committing) {
+            return;
+        }
+        List<Request> group = takeRequests();
+        // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
+        List<Delivery> slice = diskFull && !group.isEmpty() ? List.of() : takeDeliveries();
+        if (group.isEmpty() && slice.isEmpty()) {
+            return;
+        }
+        committing = true;
+        logging = slice;
+        List<Edit> edits =
+                group.stream().flatMap(request -> request.edits().stream()).toList();
+        long wallMillis = context.loop().wallMillis();
+        context.loop().offload(Lane.COMMIT, () -> new Attempt(tryCommit(edits, slice, wallMillis)), attempt -> {
+            committing = false;
+            logging = List.of();
+            if (attempt.commit() == null) {
+                refuse(group, slice);
+            } else {
+                announce(group, slice, attempt.commit());
+            }
+            context.changed();
+            commitNext();
+        });
+    }
+
+    private record Attempt(Scribe.@Nullable Commit commit) {}
+
+    private Scribe.@Nullable Commit tryCommit(List<Edit> edits, List<Delivery> slice, long wallMillis) {
+        Scribe.Commit commit;
+        try {
+            commit = scribe.commit(edits, slice, wallMillis);
+        } catch (DiskFullException _) {
+            return null;
+        }
+        if (!commit.writes().isEmpty()) {
+            context.store().applyLocal(commit.writes(), commit.spans());
+        }
+        return commit;
+    }
+
+    private void announce(List<Request> group, List<Delivery> slice, Scribe.Commit commit) {
+        List<Tag> tags = commit.writes().stream().map(Write::tag).toList();
+        if (!tags.isEmpty()) {
+            confirmations.wrote(tags.getLast());
+        }
+        if (!tags.isEmpty()
+                || slice.stream().anyMatch(delivery -> !delivery.blocks().isEmpty())) {
+            setDiskFull(false);
+        }
+        for (int i = 0; i < slice.size(); i++) {
+            if (commit.outcomes().get(i) instanceof Delivery.Logged logged) {
+                applier.add(logged.fresh(), logged.logEnd(), slice.get(i).backlog());
+            }
+        }
+        // Callbacks may start the next commit, so they come only once the applier has all of this one.
+        int from = 0;
+        for (Request request : group) {
+            int to = from + request.edits().size();
+            request.done().accept(new WriteOutcome.Saved(tags.subList(from, to)));
+            from = to;
+        }
+        for (int i = 0; i < slice.size(); i++) {
+            slice.get(i).done().accept(commit.outcomes().get(i));
+        }
+    }
+
+    private void refuse(List<Request> group, List<Delivery> slice) {
+        setDiskFull(true);
+        if (slice.isEmpty()) {
+            group.forEach(request -> request.done().accept(new WriteOutcome.DiskFull()));
+        } else {
+            group.reversed().forEach(requests::addFirst);
+            slice.reversed().forEach(deliveries::addFirst);
+            dropOrphans();
+            retryDeliveriesMillis = context.nowMillis() + RETRY_MILLIS;
+        }
+    }
+
+    private void setDiskFull(boolean full) {
+        if (diskFull != full) {
+            diskFull = full;
+            context.report(new Event.DiskFull(full));
+        }
+    }
+
+    private List<Request> takeRequests() {
+        List<Request> group = new ArrayList<>();
+        for (int edits = 0; edits < MAX_EDITS && !requests.isEmpty(); ) {
+            group.add(requests.remove());
+            edits += group.getLast().edits().size();
+        }
+        return group;
+    }
+
+    private List<Delivery> takeDeliveries() {
+        List<Delivery> slice = new ArrayList<>();
+        if (deliveriesHeld || !applier.hasRoom() || (diskFull && context.nowMillis() < retryDeliveriesMillis)) {
+            return slice;
+        }
+        for (long bytes = 0; bytes < MAX_REMOTE_BYTES && !deliveries.isEmpty(); ) {
+            slice.add(deliveries.remove());
+            bytes += slice.getLast().sizeBytes();
+        }
+        return slice;
+    }
+}

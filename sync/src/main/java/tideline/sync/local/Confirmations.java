@@ -1,0 +1,74 @@
+package tideline.sync.local;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Spans;
+import tideline.clock.Tag;
+import tideline.record.block.Block;
+
+/** Which of this replica's own writes some peer holds durably. The rest cannot be replaced, and stay in the log. */
+public final class Confirmations {
+    private final Context context;
+    private ClockMap written;
+    private ClockMap confirmed;
+
+    public Confirmations(Context context, ClockMap confirmed) {
+        this.context = context;
+        this.written = ownPartOf(context.newest());
+        this.confirmed = confirmed.meet(context.coverage(written));
+    }
+
+    public ClockMap confirmed() {
+        return confirmed;
+    }
+
+    public long unsentWrites() {
+        return written.equals(confirmed) ? 0 : context.coverage(confirmed).countMissing(written);
+    }
+
+    public boolean covers(Tag tag) {
+        return confirmed.headTick(tag.clock()) >= tag.tick()
+                || context.coverage(confirmed).covers(tag);
+    }
+
+    /** A peer holds these writes of this replica's. */
+    public void confirm(ClockMap own) {
+        if (!own.isEmpty()) {
+            confirmed = confirmed.join(own, context.lineage());
+            context.changed();
+        }
+    }
+
+    /** A peer holds all this. */
+    public void confirm(Coverage held) {
+        confirm(written.meet(held));
+    }
+
+    /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
+    public ClockMap ownPartOf(List<Block> blocks) {
+        List<Tag> own = new ArrayList<>();
+        for (Block block : blocks) {
+            Spans spans = block.spans();
+            for (int i = 0; i < spans.size(); i++) {
+                if (context.name().equals(context.lineage().writerOf(spans.clock(i)))) {
+                    own.add(new Tag(spans.clock(i), spans.lastTick(i)));
+                }
+            }
+        }
+        return ClockMap.of(own);
+    }
+
+    public ClockMap ownPartOf(ClockMap map) {
+        return map.writtenBy(context.name(), context.lineage());
+    }
+
+    void wrote(Tag last) {
+        written = written.join(ClockMap.of(List.of(last)), context.lineage());
+    }
+
+    boolean coversOwnPartOf(ClockMap map) {
+        return context.coverage(confirmed).covers(ownPartOf(map));
+    }
+}

@@ -1,0 +1,84 @@
+package tideline.sync.local;
+
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.log.Log;
+import tideline.store.Store;
+import tideline.sync.Event;
+import tideline.sync.Role;
+import tideline.sync.Settings;
+import tideline.sync.Storage;
+import tideline.sync.Tuning;
+import tideline.sync.host.Host;
+import tideline.sync.host.Loop;
+
+/**
+ * What every part of a replica is handed.
+ *
+ * @param onChange asks the replica to look over all its parts soon. A part calls it after a change that others may be
+ *     waiting for, and so need not know who they are.
+ */
+public record Context(Settings settings, Host host, Storage storage, Runnable onChange, long wallOffsetMillis) {
+    public Context(Settings settings, Host host, Storage storage, Runnable onChange) {
+        this(
+                settings,
+                host,
+                storage,
+                onChange,
+                host.loop().wallMillis() - host.loop().nowMillis());
+    }
+
+    public String name() {
+        return settings.name();
+    }
+
+    public boolean isDepot() {
+        return settings.role() == Role.DEPOT;
+    }
+
+    public Tuning tuning() {
+        return settings.tuning();
+    }
+
+    public Loop loop() {
+        return host.loop();
+    }
+
+    public long nowMillis() {
+        return host.loop().nowMillis();
+    }
+
+    /** The wall time had it not jumped since the start. The log ages by this, so that no jump can empty it. */
+    public long steadyWallMillis() {
+        return wallOffsetMillis + nowMillis();
+    }
+
+    public Lineage lineage() {
+        return storage.lineage();
+    }
+
+    public Log log() {
+        return storage.log();
+    }
+
+    public Store store() {
+        return storage.store();
+    }
+
+    public ClockMap newest() {
+        return log().extent().newest();
+    }
+
+    public Coverage coverage(ClockMap map) {
+        return new Coverage(lineage(), map);
+    }
+
+    public void report(Event event) {
+        host.events().accept(event);
+    }
+
+    public void changed() {
+        onChange.run();
+    }
+}

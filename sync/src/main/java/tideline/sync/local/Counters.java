@@ -1,0 +1,27 @@
+package tideline.sync.local;
+
+import tideline.sync.Status;
+
+/** Totals since the process started. */
+public final class Counters {
+    public long deltasReceived;
+    public long snapshotsInstalled;
+    public long writesReceived;
+    public long duplicates;
+    public long bytesReceived;
+    public long deltasSent;
+    public long snapshotsSent;
+    public long snapshotsResumed;
+    public long leasesBroken;
+    public long writesSent;
+    public long bytesSent;
+    public long highestStampReceived;
+
+    public Status.Received received() {
+        return new Status.Received(deltasReceived, snapshotsInstalled, writesReceived, duplicates, bytesReceived);
+    }
+
+    public Status.Sent sent() {
+        return new Status.Sent(deltasSent, snapshotsSent, snapshotsResumed, leasesBroken, writesSent, bytesSent);
+    }
+}

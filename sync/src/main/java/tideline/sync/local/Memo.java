@@ -1,0 +1,62 @@
+package tideline.sync.local;
+
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.clock.MalformedException;
+import tideline.log.Disk;
+import tideline.sync.wire.Membership;
+
+/**
+ * The little that a replica remembers besides its writes, in one checksummed file. Losing it is safe: the replica is
+ * then restoring, and keeps its log until peers have confirmed it again.
+ *
+ * @param met the names of the fleet's replicas that this one has linked with
+ * @param confirmed this replica's own writes that some peer has
+ */
+public record Memo(boolean restoring, Membership membership, List<String> met, ClockMap confirmed, List<Lease> leases) {
+    public static final String FILE = "memo";
+    private static final int VERSION = 1;
+
+    public record Lease(String holder, long position) {}
+
+    /** Null if it is missing or damaged. */
+    public static @Nullable Memo load(Disk disk) {
+        byte[] bytes = disk.readAll(FILE);
+        if (bytes == null) {
+            return null;
+        }
+        try {
+            ByteReader in = new ByteReader(bytes);
+            MalformedException.unless(in.fixedInt() == checksum(bytes, Integer.BYTES), "bad checksum");
+            MalformedException.unless(in.varLong() == VERSION, "unknown version");
+            return new Memo(
+                    in.bool(),
+                    Membership.readFrom(in),
+                    in.list(ByteReader::string),
+                    ClockMap.readFrom(in),
+                    in.list(_ -> new Lease(in.string(), in.varLong())));
+        } catch (MalformedException _) {
+            return null;
+        }
+    }
+
+    public void save(Disk disk) {
+        ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
+        membership.writeTo(out);
+        confirmed.writeTo(out.list(met, (name, _) -> out.string(name)));
+        out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
+        byte[] body = out.toBytes();
+        disk.replace(
+                FILE, new ByteWriter().fixedInt(checksum(body, 0)).raw(body).toBytes());
+    }
+
+    private static int checksum(byte[] bytes, int from) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, from, bytes.length - from);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,60 @@
+package tideline.sync.local;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Lane;
+
+/** Saves the {@link Memo} when it has changed: at once if it matters, and otherwise now and then. */
+public final class MemoKeeper {
+    private static final long LAZY_MILLIS = 5_000;
+    private static final long RETRY_MILLIS = 1_000;
+
+    private final Context context;
+    private final Supplier<Memo> current;
+    private @Nullable Memo saved;
+    private long triedMillis;
+    private boolean saving;
+    private boolean failed;
+
+    public MemoKeeper(Context context, @Nullable Memo saved, Supplier<Memo> current) {
+        this.context = context;
+        this.saved = saved;
+        this.current = current;
+        this.triedMillis = context.nowMillis();
+    }
+
+    /** Whether a crash now would bring the replica back as restoring, though the disk has room to say otherwise. */
+    public boolean stillSaysRestoring() {
+        return !failed && (saved == null || saved.restoring());
+    }
+
+    public void saveIfDue() {
+        long sinceMillis = context.nowMillis() - triedMillis;
+        if (saving || (failed && sinceMillis < RETRY_MILLIS)) {
+            return;
+        }
+        Memo memo = current.get();
+        if (isUrgent(memo) || (sinceMillis >= LAZY_MILLIS && !memo.equals(saved))) {
+            saving = true;
+            triedMillis = context.nowMillis();
+            context.loop()
+                    .offload(
+                            Lane.COMMIT,
+                            () -> Room.suffices(
+                                    () -> memo.save(context.storage().disk())),
+                            done -> {
+                                saving = false;
+                                failed = !done;
+                                saved = done ? memo : saved;
+                                context.changed();
+                            });
+        }
+    }
+
+    private boolean isUrgent(Memo memo) {
+        return saved == null
+                || saved.restoring() != memo.restoring()
+                || !saved.membership().equals(memo.membership())
+                || saved.leases().size() < memo.leases().size();
+    }
+}

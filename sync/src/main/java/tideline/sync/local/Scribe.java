@@ -1,0 +1,120 @@
+package tideline.sync.local;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.MalformedException;
+import tideline.clock.Spans;
+import tideline.clock.Tag;
+import tideline.record.DiskFullException;
+import tideline.record.Edit;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+
+/**
+ * Does the work of a commit: tags local edits, fits remote blocks to the end of the log, and appends both with one
+ * fsync. Everything here runs on the commit lane.
+ */
+final class Scribe {
+    /** What was logged. The local writes are not yet applied. */
+    record Commit(List<Write> writes, List<Spans> spans, List<Delivery.Outcome> outcomes) {}
+
+    private final Context context;
+
+    /** Opened by the first write, so that a restart without writes leaves no trace in the fleet's lineage. */
+    private final long clock;
+
+    private long lastTick;
+    private Coverage logged;
+
+    Scribe(Context context) {
+        this.context = context;
+        this.clock = context.host().random().nextLong();
+        this.logged = context.coverage(context.newest());
+    }
+
+    /** @throws DiskFullException if nothing was logged */
+    Commit commit(List<Edit> edits, List<Delivery> deliveries, long wallMillis) {
+        List<Write> writes = prepare(edits, wallMillis);
+        List<Block> blocks = new ArrayList<>(writes.isEmpty() ? List.of() : Blocks.encode(writes, context.lineage()));
+        List<Spans> spans = blocks.stream().map(Block::spans).toList();
+        spans.forEach(logged::add);
+
+        List<Delivery.Outcome> outcomes = new ArrayList<>();
+        List<Delivery.Origin> rejected = new ArrayList<>();
+        long logEnd = context.log().extent().end() + writes.size();
+        for (Delivery delivery : deliveries) {
+            try {
+                MalformedException.unless(!rejected.contains(delivery.origin()), "follows a rejected block");
+                List<Block> fresh = fit(delivery.blocks());
+                blocks.addAll(fresh);
+                logEnd += count(fresh);
+                outcomes.add(new Delivery.Logged(fresh, count(delivery.blocks()) - count(fresh), logEnd));
+            } catch (MalformedException e) {
+                rejected.add(delivery.origin());
+                outcomes.add(new Delivery.Rejected("bad block: " + e.getMessage()));
+                forgetAllBut(blocks);
+            }
+        }
+        try {
+            context.log().append(blocks, context.steadyWallMillis());
+        } catch (DiskFullException e) {
+            forgetAllBut(List.of());
+            throw e;
+        }
+        lastTick += writes.size();
+        return new Commit(writes, spans, outcomes);
+    }
+
+    void raise(ClockMap installed) {
+        context.log().raise(installed);
+        forgetAllBut(List.of());
+    }
+
+    private List<Write> prepare(List<Edit> edits, long wallMillis) {
+        if (edits.isEmpty()) {
+            return List.of();
+        }
+        if (!context.lineage().knows(clock)) {
+            // Holding this clock will imply holding its parents, so they must be both logged and readable.
+            ClockMap parents = context.store()
+                    .applied()
+                    .writtenBy(context.name(), context.lineage())
+                    .meet(logged);
+            context.lineage().add(new Clock(clock, context.name(), parents.heads()));
+        }
+        return context.store().prepare(edits, context.name(), new Tag(clock, lastTick + 1), wallMillis);
+    }
+
+    /** The blocks without the writes that are logged already. Most are wholly new, and pass through untouched. */
+    private List<Block> fit(List<Block> blocks) {
+        List<Block> fresh = new ArrayList<>();
+        for (Block block : blocks) {
+            Spans spans = block.spans();
+            MalformedException.unless(logged.admits(spans), "it would leave a hole");
+            int own = spans.indexOf(clock);
+            MalformedException.unless(own < 0 || spans.lastTick(own) <= lastTick, "it forges this replica's writes");
+            spans.openings().forEach(context.lineage()::add);
+            long held = logged.overlap(spans);
+            if (held == 0) {
+                fresh.add(block);
+            } else if (held < block.writeCount()) {
+                fresh.addAll(Blocks.without(List.of(block), logged));
+            }
+            logged.add(spans);
+        }
+        return fresh;
+    }
+
+    private void forgetAllBut(List<Block> appending) {
+        logged = context.coverage(context.newest());
+        appending.forEach(block -> logged.add(block.spans()));
+    }
+
+    private static long count(List<Block> blocks) {
+        return blocks.stream().mapToLong(Block::writeCount).sum();
+    }
+}

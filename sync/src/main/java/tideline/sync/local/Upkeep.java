@@ -1,0 +1,92 @@
+package tideline.sync.local;
+
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.log.Retention;
+import tideline.sync.host.Lane;
+
+/** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, and repacks it. */
+public final class Upkeep {
+    private final Context context;
+    private final Leases leases;
+    private final Confirmations confirmations;
+    private ClockMap heldByDepots = ClockMap.EMPTY;
+    private boolean hasFellowDepots;
+    private boolean flushWanted;
+    private boolean maintaining;
+    private boolean working;
+
+    public Upkeep(Context context, Leases leases, Confirmations confirmations) {
+        this.context = context;
+        this.leases = leases;
+        this.confirmations = confirmations;
+    }
+
+    /**
+     * Until a depot's writes have reached another depot they outlast the retention, if there is room. Otherwise one
+     * depot's long outage would end in a snapshot for every other depot, and then for all their trains.
+     */
+    public void expectFellowDepots(boolean expected) {
+        hasFellowDepots = expected;
+    }
+
+    public void noteHeldByDepot(Coverage held) {
+        heldByDepots = heldByDepots.join(context.newest().meet(held), context.lineage());
+    }
+
+    public void tick(boolean diskIsFull) {
+        long wallMillis = context.steadyWallMillis();
+        context.log()
+                .truncate(
+                        wallMillis,
+                        new Retention(this::mayEverDrop, this::mayDropByAge, leases.leasedFrom(), diskIsFull));
+        if (!maintaining) {
+            maintaining = true;
+            context.loop()
+                    .offload(
+                            Lane.COMMIT,
+                            () -> Room.suffices(() -> context.log().maintain(wallMillis)),
+                            _ -> maintaining = false);
+        }
+        work();
+    }
+
+    private boolean mayEverDrop(ClockMap segmentEnd) {
+        if (!confirmations.coversOwnPartOf(segmentEnd)) {
+            return false;
+        }
+        boolean flushed = context.coverage(context.store().flushed()).covers(segmentEnd);
+        flushWanted |= !flushed;
+        return flushed;
+    }
+
+    private boolean mayDropByAge(ClockMap segmentEnd) {
+        return !hasFellowDepots || context.coverage(heldByDepots).covers(segmentEnd);
+    }
+
+    private void work() {
+        if (working) {
+            return;
+        }
+        working = true;
+        boolean flush = flushWanted;
+        flushWanted = false;
+        context.loop().offload(Lane.UPKEEP, () -> flushAndRepack(flush), more -> {
+            working = false;
+            if (more) {
+                work();
+            }
+        });
+    }
+
+    private boolean flushAndRepack(boolean flush) {
+        boolean[] more = {false};
+        Room.suffices(() -> {
+            if (flush) {
+                context.store().flush();
+            }
+            more[0] = context.log().repack();
+        });
+        return more[0];
+    }
+}

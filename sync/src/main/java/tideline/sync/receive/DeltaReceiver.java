@@ -1,0 +1,187 @@
+package tideline.sync.receive;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.MalformedException;
+import tideline.clock.Stamps;
+import tideline.record.block.Block;
+import tideline.sync.Event;
+import tideline.sync.host.Lane;
+import tideline.sync.local.Context;
+import tideline.sync.local.Counters;
+import tideline.sync.local.Delivery;
+import tideline.sync.local.Pace;
+import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.Peer;
+
+/**
+ * Takes in a stream of blocks: verifies several messages at once, logs them in order, and confirms each once it is
+ * fsynced. Blocks are verified first because they are logged and passed on as they are, and a bad one would be for ever.
+ */
+final class DeltaReceiver implements Intake, Delivery.Origin {
+    private static final long STAMPS_AHEAD_MILLIS = 60_000;
+
+    private sealed interface Checked {}
+
+    private record Sound(List<Block> blocks) implements Checked {}
+
+    private record Unsound(String problem) implements Checked {}
+
+    private static final class Arrival {
+        final long through;
+        final boolean backlog;
+        final long sizeBytes;
+
+        @Nullable
+        Checked checked;
+
+        Arrival(Writes writes) {
+            through = writes.through();
+            backlog = writes.backlog();
+            sizeBytes =
+                    writes.blocks().stream().mapToLong(block -> block.length).sum();
+        }
+    }
+
+    private final Sink sink;
+    private final Context context;
+    private final Peer peer;
+    private final Inbound.Link link;
+    private final Ruling ruling;
+    private final Credit credit;
+    private final Pace pace;
+    private final Deque<Arrival> arrivals = new ArrayDeque<>();
+    private long loggedThrough = -1;
+    private long loggedWrites;
+    private boolean begun;
+    private boolean closed;
+
+    DeltaReceiver(Sink sink, Peer peer, Inbound.Link link, Ruling ruling) {
+        this.sink = sink;
+        this.context = sink.context();
+        this.peer = peer;
+        this.link = link;
+        this.ruling = ruling;
+        credit = new Credit(peer, ruling.stream());
+        pace = new Pace(context.nowMillis(), ruling.verdict().missingWrites());
+        if (ruling.verdict().missingWrites() > 0) {
+            sink.counters().deltasReceived++;
+        }
+    }
+
+    void on(Writes writes) {
+        begun = true;
+        Arrival arrival = new Arrival(writes);
+        credit.received(arrival.sizeBytes);
+        arrivals.add(arrival);
+        if (writes.blocks().isEmpty()) {
+            onChecked(arrival, new Sound(List.of()));
+        } else {
+            context.loop()
+                    .offload(
+                            writes.backlog() ? Lane.BULK : Lane.LIVE,
+                            () -> check(writes.blocks()),
+                            checked -> onChecked(arrival, checked));
+        }
+    }
+
+    /** Whether all that the verdict counted is durable here. */
+    boolean hasBacklog() {
+        return loggedThrough < ruling.logEnd();
+    }
+
+    @Override
+    public boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public boolean hasBegun() {
+        return begun;
+    }
+
+    /** Exact at the verdict. Afterwards it assumes that the peer's newer writes are all missing here. */
+    @Override
+    public long missingWrites() {
+        long peerEnd = Math.max(link.announcedEnd(), ruling.logEnd());
+        long expected = ruling.verdict().missingWrites() + peerEnd - ruling.logEnd();
+        return Math.clamp(expected - loggedWrites, 0, Math.max(0, peerEnd - loggedThrough));
+    }
+
+    @Override
+    public @Nullable Long etaSeconds() {
+        return pace.etaSeconds(missingWrites());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        arrivals.clear();
+        sink.committer().dropOrphans();
+    }
+
+    private static Checked check(List<byte[]> encoded) {
+        try {
+            List<Block> blocks = encoded.stream().map(Block::parse).toList();
+            for (Block block : blocks) {
+                MalformedException.unless(Stamps.isLegal(block.highestStamp()), "illegal stamp");
+                block.verify();
+            }
+            return new Sound(blocks);
+        } catch (MalformedException e) {
+            return new Unsound("bad block: " + Objects.toString(e.getMessage()));
+        }
+    }
+
+    private void onChecked(Arrival arrival, Checked checked) {
+        arrival.checked = checked;
+        while (!arrivals.isEmpty() && arrivals.element().checked instanceof Checked next) {
+            Arrival first = arrivals.remove();
+            switch (next) {
+                case Sound(var blocks) -> {
+                    blocks.forEach(block -> link.sent(block.spans()));
+                    sink.committer()
+                            .deliver(new Delivery(this, blocks, first.backlog, outcome -> onLogged(first, outcome)));
+                }
+                case Unsound(var problem) -> peer.drop(problem);
+            }
+        }
+    }
+
+    private void onLogged(Arrival arrival, Delivery.Outcome outcome) {
+        switch (outcome) {
+            case Delivery.Rejected(var reason) -> peer.drop(reason);
+            case Delivery.Logged(var fresh, long duplicates, long logEnd) -> {
+                count(fresh, duplicates);
+                // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
+                sink.confirmations().confirm(sink.confirmations().ownPartOf(fresh));
+                if (!closed) {
+                    loggedThrough = arrival.through;
+                    link.logged(arrival.through, logEnd);
+                    pace.note(context.nowMillis(), missingWrites());
+                    credit.confirm(arrival.sizeBytes);
+                }
+            }
+        }
+    }
+
+    private void count(List<Block> fresh, long duplicates) {
+        Counters counters = sink.counters();
+        long writes = fresh.stream().mapToLong(Block::writeCount).sum();
+        loggedWrites += writes;
+        counters.writesReceived += writes;
+        counters.duplicates += duplicates;
+        link.counted(writes, duplicates);
+        long stamp = fresh.stream().mapToLong(Block::highestStamp).max().orElse(0);
+        long aheadMillis = Stamps.millis(stamp) - context.loop().wallMillis();
+        boolean leaps = Stamps.millis(stamp) - Stamps.millis(counters.highestStampReceived) > STAMPS_AHEAD_MILLIS;
+        if (leaps && aheadMillis > STAMPS_AHEAD_MILLIS) {
+            context.report(new Event.StampsAhead(peer.name(), aheadMillis));
+        }
+        counters.highestStampReceived = Math.max(counters.highestStampReceived, stamp);
+    }
+}

@@ -1,0 +1,138 @@
+package tideline.sync.receive;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.sync.Event;
+import tideline.sync.local.Applier;
+import tideline.sync.local.Committer;
+import tideline.sync.local.Confirmations;
+import tideline.sync.local.Context;
+import tideline.sync.local.Counters;
+
+/**
+ * Owns the one snapshot that may be staged, and installs it while local reads and writes go on:
+ *
+ * <ol>
+ *   <li>Stop logging remote writes, and apply those already logged, since the snapshot was trimmed by them.
+ *   <li>Stop every outbound stream.
+ *   <li>Merge the snapshot into the store, at one instant.
+ *   <li>Raise the log's two maps. A crash before this is mended at the next start, from the store's map.
+ * </ol>
+ */
+public final class Installation {
+    private static final long KEEP_MILLIS = 60 * 60_000;
+
+    private sealed interface Phase {}
+
+    private record Idle() implements Phase {}
+
+    private record Draining(Staging staged, String peer, Consumer<Staging.Outcome> then) implements Phase {}
+
+    private record Merging() implements Phase {}
+
+    /** The links, which must know when the log stops telling the whole story, and when it does again. */
+    public interface Barrier {
+        void beforeInstall();
+
+        void afterInstall(boolean installed);
+    }
+
+    private final Context context;
+    private final Counters counters;
+    private final Committer committer;
+    private final Applier applier;
+    private final Confirmations confirmations;
+    private @Nullable Staging staging;
+    private Phase phase = new Idle();
+
+    public Installation(
+            Context context, Counters counters, Committer committer, Applier applier, Confirmations confirmations) {
+        this.context = context;
+        this.counters = counters;
+        this.committer = committer;
+        this.applier = applier;
+        this.confirmations = confirmations;
+    }
+
+    /** While this is so, the newest map is about to leap, and a request would be wasted. */
+    public boolean isUnderWay() {
+        return !(phase instanceof Idle);
+    }
+
+    public boolean isMerging() {
+        return phase instanceof Merging;
+    }
+
+    public void advance(Barrier barrier) {
+        if (phase instanceof Draining(var staged, var peer, var then)
+                && !staged.isBusy()
+                && !committer.isLoggingDeliveries()
+                && applier.hasApplied(Long.MAX_VALUE)) {
+            phase = new Merging();
+            barrier.beforeInstall();
+            staged.install(outcome -> {
+                Runnable finish = () -> {
+                    phase = new Idle();
+                    staged.discard();
+                    committer.holdDeliveries(false);
+                    barrier.afterInstall(outcome == Staging.Outcome.DONE);
+                    then.accept(outcome);
+                    context.changed();
+                };
+                if (outcome == Staging.Outcome.DONE) {
+                    committer.raise(staged.map(), () -> {
+                        noteInstalled(staged.map(), peer);
+                        finish.run();
+                    });
+                } else {
+                    finish.run();
+                }
+            });
+        }
+    }
+
+    /** Frees the space of a half-received snapshot that will never be finished. */
+    public void tick(Turn turn) {
+        if (staging != null
+                && !turn.isTaken()
+                && (staging.idleMillis() > KEEP_MILLIS
+                        || context.coverage(context.newest()).covers(staging.map()))) {
+            discard();
+        }
+    }
+
+    @Nullable
+    Staging resumable() {
+        if (staging != null && !staging.isSound()) {
+            discard();
+        }
+        return staging;
+    }
+
+    Staging stage(long snapshotId, ClockMap map) {
+        discard();
+        staging = new Staging(context, snapshotId, map);
+        return staging;
+    }
+
+    void install(Staging staged, String peer, Consumer<Staging.Outcome> then) {
+        staging = null;
+        phase = new Draining(staged, peer, then);
+        committer.holdDeliveries(true);
+        context.changed();
+    }
+
+    private void noteInstalled(ClockMap installed, String peer) {
+        counters.snapshotsInstalled++;
+        confirmations.confirm(confirmations.ownPartOf(installed));
+        context.report(new Event.SnapshotInstalled(peer));
+    }
+
+    private void discard() {
+        if (staging != null) {
+            staging.discard();
+            staging = null;
+        }
+    }
+}

@@ -1,0 +1,254 @@
+package tideline.sync.send;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.log.LogDamagedException;
+import tideline.log.Read;
+import tideline.record.block.Block;
+import tideline.sync.Event;
+import tideline.sync.Role;
+import tideline.sync.host.Lane;
+import tideline.sync.local.Context;
+import tideline.sync.local.Pace;
+import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.Peer;
+
+/**
+ * Sends a peer what it lacks of the log, in log order, for as long as the link lasts. Catching up and streaming live
+ * are this one loop, so there is no handover in which a write could be missed or sent twice.
+ */
+final class DeltaSender implements Transfer {
+    /** Between a live stream's reads, so that small writes share a block and an fsync. */
+    private static final long REST_MILLIS = 40;
+
+    private record Batch(Read read, ClockMap ownWrites) {}
+
+    private record Note(long through, long writes, ClockMap ownWrites) {}
+
+    private final Source source;
+    private final Context context;
+    private final Peer peer;
+    private final long stream;
+    private final boolean followsFeed;
+    private final Window<Note> window;
+    private final long verdictEnd;
+    private final Pace pace;
+
+    /** What the peer has or has been sent. A read owns it while it runs, so news of the peer waits in the list. */
+    private final Coverage held;
+
+    private final List<Consumer<Coverage>> credits = new ArrayList<>();
+    private long position;
+    private long reportedThrough;
+    private long announcedEnd;
+    private long confirmedThrough;
+    private long confirmedMillis;
+    private long unconfirmedBacklog;
+    private long restUntilMillis;
+    private boolean lagging;
+    private boolean reading;
+    private boolean stuck;
+    private boolean closed;
+
+    DeltaSender(Source source, Peer peer, long stream, Coverage held, long missingWrites, long verdictEnd) {
+        this.source = source;
+        this.context = source.context();
+        this.peer = peer;
+        this.stream = stream;
+        this.held = held;
+        followsFeed = context.isDepot() && peer.role() == Role.TRAIN;
+        window = new Window<>(context.tuning().minWindowBytes());
+        this.verdictEnd = verdictEnd;
+        announcedEnd = verdictEnd;
+        position = context.log().find(held);
+        reportedThrough = -1;
+        confirmedThrough = position;
+        confirmedMillis = context.nowMillis();
+        unconfirmedBacklog = missingWrites;
+        pace = new Pace(confirmedMillis, missingWrites);
+        if (followsFeed) {
+            source.feed().follow();
+        }
+        renewLease();
+    }
+
+    /** The peer turns out to hold more. */
+    void credit(Consumer<Coverage> credit) {
+        credits.add(credit);
+        applyCredits();
+    }
+
+    /** A heartbeat is about to name this position, and the peer must hear when it has all that comes before. */
+    void announce(long logEnd) {
+        announcedEnd = logEnd;
+        reportProgress();
+    }
+
+    @Override
+    public void pump() {
+        if (reading || stuck || closed || !window.hasRoom() || !peer.isWritable()) {
+            return;
+        }
+        long end = followsFeed ? source.feed().end() : context.log().extent().end();
+        boolean backlog = end - position > context.tuning().liveWrites();
+        if (!backlog) {
+            source.deltaSlots().leave(this);
+        }
+        if (position >= end) {
+            reportProgress();
+        } else if (backlog ? source.deltaSlots().admits(this) : context.nowMillis() >= restUntilMillis) {
+            read(end, backlog);
+        }
+    }
+
+    @Override
+    public void onAck(long messages) {
+        if (!window.isOpen() && unconfirmedBacklog > 0) {
+            source.counters().deltasSent++;
+        }
+        confirmedMillis = context.nowMillis();
+        window.confirm(messages, confirmedMillis, note -> {
+            confirmedThrough = note.through();
+            unconfirmedBacklog -= note.writes();
+            source.confirmations().confirm(note.ownWrites());
+        });
+        // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
+        lagging = context.log().extent().end() - confirmedThrough
+                > context.tuning().liveWrites();
+        pace.note(confirmedMillis, missingWrites());
+        renewLease();
+        pump();
+    }
+
+    @Override
+    public void renewLease() {
+        boolean catchingUp = unconfirmedBacklog > 0 && confirmedThrough < verdictEnd;
+        if (!catchingUp && !lagging) {
+            source.leases().release(peer.name());
+        } else if (context.nowMillis() - confirmedMillis < STALL_MILLIS
+                || source.deltaSlots().isQueued(this)) {
+            source.leases().hold(peer.name(), confirmedThrough);
+        }
+    }
+
+    @Override
+    public boolean isStuck() {
+        return stuck;
+    }
+
+    @Override
+    public long missingWrites() {
+        long end = context.log().extent().end();
+        return window.isEmpty() && position >= end
+                ? 0
+                : Math.clamp(unconfirmedBacklog + end - verdictEnd, 0, Math.max(0, end - confirmedThrough));
+    }
+
+    @Override
+    public @Nullable Long etaSeconds() {
+        return pace.etaSeconds(missingWrites());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        source.deltaSlots().leave(this);
+        if (followsFeed) {
+            source.feed().unfollow();
+        }
+    }
+
+    private void read(long end, boolean backlog) {
+        reading = true;
+        long from = position;
+        Read.Found beat = followsFeed ? source.feed().beatFrom(from) : null;
+        boolean allowsEcho =
+                followsFeed && source.feed().followers() > context.tuning().exactStreams();
+        Packer packer = new Packer(context.lineage(), peer.name(), allowsEcho);
+        context.loop()
+                .offload(
+                        backlog ? Lane.BULK : Lane.LIVE,
+                        () -> pack(
+                                beat != null
+                                        ? beat
+                                        : context.log()
+                                                .read(
+                                                        from,
+                                                        end,
+                                                        held,
+                                                        context.tuning().readBytes()),
+                                packer),
+                        batch -> {
+                            reading = false;
+                            if (!closed) {
+                                applyCredits();
+                                onRead(batch, end);
+                            }
+                        });
+    }
+
+    private Batch pack(Read read, Packer packer) {
+        if (!(read instanceof Read.Found found)) {
+            return new Batch(read, ClockMap.EMPTY);
+        }
+        List<Block> blocks = packer.pack(found.blocks(), held);
+        blocks.forEach(block -> held.add(block.spans()));
+        return new Batch(
+                new Read.Found(blocks, found.next()), source.confirmations().ownPartOf(blocks));
+    }
+
+    private void onRead(Batch batch, long end) {
+        switch (batch.read()) {
+            case Read.Found(var blocks, long next) -> {
+                position = next;
+                if (!blocks.isEmpty()) {
+                    send(blocks, batch.ownWrites());
+                }
+                if (position >= end && !followsFeed) {
+                    restUntilMillis = context.nowMillis() + REST_MILLIS;
+                    context.loop().schedule(REST_MILLIS, this::pump);
+                }
+                pump();
+            }
+            case Read.Gone() -> {
+                source.counters().leasesBroken++;
+                context.report(new Event.LeaseBroken(peer.name()));
+                stuck = true;
+                context.changed();
+            }
+            case Read.Damaged(long through) -> throw new LogDamagedException("bad checksum before position " + through);
+        }
+    }
+
+    /** Tells the peer that it lacked nothing in a stretch of log, but no more often than it is waiting to hear. */
+    private void reportProgress() {
+        if (window.hasRoom() && !stuck && position > reportedThrough && reportedThrough < announcedEnd) {
+            send(List.of(), ClockMap.EMPTY);
+        }
+    }
+
+    private void send(List<Block> blocks, ClockMap ownWrites) {
+        long writes = blocks.stream().mapToLong(Block::writeCount).sum();
+        List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
+        boolean backlog =
+                context.log().extent().end() - position > context.tuning().liveWrites();
+        window.sent(
+                bytes.stream().mapToLong(block -> block.length).sum(),
+                context.nowMillis(),
+                new Note(position, writes, ownWrites));
+        reportedThrough = position;
+        source.counters().writesSent += writes;
+        peer.send(new Writes(stream, position, backlog, bytes));
+    }
+
+    private void applyCredits() {
+        if (!reading) {
+            credits.forEach(credit -> credit.accept(held));
+            credits.clear();
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package tideline.sync.send;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.MalformedException;
+import tideline.clock.Spans;
+import tideline.clock.Tag;
+import tideline.clock.Verdict;
+import tideline.log.Extent;
+import tideline.sync.Event;
+import tideline.sync.local.Context;
+import tideline.sync.wire.Message.Ack;
+import tideline.sync.wire.Message.Ancestry;
+import tideline.sync.wire.Message.AncestryWanted;
+import tideline.sync.wire.Message.Cancel;
+import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.End;
+import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.ToSource;
+import tideline.sync.wire.Peer;
+
+/** The source's side of one link: judges each request, and runs the transfer that the verdict calls for. */
+public final class Outbound {
+    private enum Inquiry {
+        NOT_MADE,
+        WAITING,
+        ANSWERED
+    }
+
+    /** A request that has no verdict yet. */
+    private record Pending(Request request, Coverage held) {}
+
+    private final Source source;
+    private final Context context;
+    private final Peer peer;
+    private final Common common;
+    private long stream;
+    private @Nullable Pending pending;
+    private Inquiry inquiry = Inquiry.NOT_MADE;
+    private @Nullable Transfer transfer;
+    private @Nullable Verdict verdict;
+    private boolean suspended;
+
+    public Outbound(Source source, Peer peer, Common common) {
+        this.source = source;
+        this.context = source.context();
+        this.peer = peer;
+        this.common = common;
+    }
+
+    public void on(ToSource message) {
+        if (message.stream() != stream && !(message instanceof Request)) {
+            return;
+        }
+        switch (message) {
+            case Request request -> {
+                close();
+                stream = request.stream();
+                pending = new Pending(request, heldBy(request.newest()));
+                inquiry = Inquiry.NOT_MADE;
+                pump();
+            }
+            case Ancestry ancestry -> {
+                MalformedException.unless(inquiry == Inquiry.WAITING, "lineage that nobody asked for");
+                ancestry.clocks().forEach(context.lineage()::add);
+                inquiry = ancestry.last() ? Inquiry.ANSWERED : inquiry;
+                pump();
+            }
+            case Ack ack -> {
+                if (transfer != null) {
+                    transfer.onAck(ack.messages());
+                }
+            }
+            case Cancel _ -> {
+                close();
+                source.leases().release(peer.name());
+            }
+        }
+    }
+
+    /** All that the peer is known to hold, given its newest map. */
+    public Coverage heldBy(ClockMap newest) {
+        Coverage held = context.coverage(newest);
+        held.add(common.heads());
+        held.add(common.yours());
+        return held;
+    }
+
+    /** The peer has sent these writes, so it must not be sent them back. */
+    public void credit(Spans spans) {
+        credit(held -> held.add(spans));
+    }
+
+    public void credit(ClockMap map) {
+        credit(held -> held.add(map));
+    }
+
+    public void announce(long logEnd) {
+        if (transfer instanceof DeltaSender delta) {
+            delta.announce(logEnd);
+        }
+    }
+
+    /**
+     * While a snapshot is being installed here, local writes can come to depend on writes that the log will never
+     * have. So streams end before it starts, and the next verdicts wait for the raised cutoff.
+     */
+    public void suspend(boolean installing) {
+        suspended = installing;
+        if (installing && transfer instanceof DeltaSender) {
+            end();
+        }
+    }
+
+    public void pump() {
+        if (pending != null && !suspended && inquiry != Inquiry.WAITING) {
+            judge(pending.request(), pending.held());
+        }
+        if (transfer != null && transfer.isStuck()) {
+            end();
+        }
+        if (transfer != null) {
+            transfer.pump();
+        }
+    }
+
+    public void renewLease() {
+        if (transfer != null) {
+            transfer.renewLease();
+        }
+    }
+
+    public void close() {
+        if (transfer != null) {
+            transfer.close();
+        }
+        transfer = null;
+        pending = null;
+    }
+
+    public @Nullable Verdict verdict() {
+        return verdict;
+    }
+
+    public long missingWrites() {
+        return transfer == null ? 0 : transfer.missingWrites();
+    }
+
+    public @Nullable Long etaSeconds() {
+        return transfer == null ? null : transfer.etaSeconds();
+    }
+
+    private void credit(Consumer<Coverage> credit) {
+        if (pending != null) {
+            credit.accept(pending.held());
+        } else if (transfer instanceof DeltaSender delta) {
+            delta.credit(credit);
+        }
+    }
+
+    /** The verdict and the lease are one step on the loop, and so is truncation: neither can slip past the other. */
+    private void judge(Request request, Coverage held) {
+        Extent extent = context.log().extent();
+        if (inquiry == Inquiry.NOT_MADE) {
+            List<Tag> doubtful = doubtfulHeads(request.newest(), held, extent.newest());
+            if (!doubtful.isEmpty()) {
+                inquiry = Inquiry.WAITING;
+                peer.send(new AncestryWanted(stream, doubtful));
+                return;
+            }
+        }
+        pending = null;
+        source.confirmations().confirm(held);
+        Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
+        long missing = given.missingWrites();
+        long relayed = missing - held.countMissing(source.confirmations().ownPartOf(extent.newest()));
+        boolean snapshot = given.kind() == Verdict.Kind.BELOW_CUTOFF;
+        transfer = snapshot
+                ? new SnapshotSender(source, peer, request, held, missing)
+                : new DeltaSender(source, peer, stream, held, missing, extent.end());
+        boolean busy = missing > context.tuning().liveWrites()
+                && (snapshot ? source.snapshotSlots() : source.deltaSlots()).isCrowded();
+        verdict = given;
+        context.report(new Event.VerdictGiven(peer.name(), given));
+        peer.send(new Ruling(stream, given, relayed, extent.end(), busy));
+    }
+
+    /** The peer's unknown heads that might descend from writes which it seems to lack. */
+    private List<Tag> doubtfulHeads(ClockMap theirs, Coverage held, ClockMap newest) {
+        List<String> writersMissing = newest.heads().stream()
+                .filter(head -> !held.covers(head))
+                .map(head -> context.lineage().require(head.clock()).writer())
+                .distinct()
+                .limit(2)
+                .toList();
+        if (writersMissing.isEmpty()) {
+            return List.of();
+        }
+        // A returning train has only its own writes to give, and need not learn who restarted while it was away.
+        ClockMap suspects = writersMissing.equals(List.of(context.name())) ? common.yours() : theirs;
+        return suspects.heads().stream()
+                .filter(head -> !context.lineage().knows(head.clock()))
+                .toList();
+    }
+
+    private void end() {
+        close();
+        peer.send(new End(stream));
+    }
+}

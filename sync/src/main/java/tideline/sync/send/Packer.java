@@ -1,0 +1,65 @@
+package tideline.sync.send;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.Spans;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+
+/**
+ * Chooses the form in which a stretch of log goes to one peer. Large blocks that are wholly missing go as they are,
+ * with no work per write. Runs of small blocks are joined to save bytes, and boundary blocks lose what the peer has.
+ *
+ * @param allowsEcho whether a block may go whole although a hundredth of it is the peer's own. Nearly every live block
+ *     holds a write or two of each train, and a depot cannot afford to rebuild it for each.
+ */
+record Packer(Lineage lineage, String peer, boolean allowsEcho) {
+    private static final int LARGE_WRITES = 2_000;
+    private static final int LARGE_BYTES = 64 << 10;
+
+    List<Block> pack(List<Block> blocks, Coverage held) {
+        List<Block> packed = new ArrayList<>();
+        List<Block> run = new ArrayList<>();
+        boolean runIsWhole = true;
+        for (Block block : blocks) {
+            long overlap = held.overlap(block.spans());
+            if (overlap == block.writeCount()) {
+                continue;
+            }
+            boolean whole = overlap == 0 || isEcho(block.spans(), overlap, held);
+            if (whole && isLarge(block)) {
+                packed.addAll(join(run, runIsWhole, held));
+                packed.add(block);
+                run = new ArrayList<>();
+                runIsWhole = true;
+            } else {
+                run.add(block);
+                runIsWhole &= whole;
+            }
+        }
+        packed.addAll(join(run, runIsWhole, held));
+        return packed;
+    }
+
+    private static boolean isLarge(Block block) {
+        return block.writeCount() >= LARGE_WRITES || block.bytes().length >= LARGE_BYTES;
+    }
+
+    private static List<Block> join(List<Block> run, boolean whole, Coverage held) {
+        return whole && run.size() <= 1 ? run : Blocks.without(run, held);
+    }
+
+    private boolean isEcho(Spans spans, long overlap, Coverage held) {
+        if (!allowsEcho || overlap * 100 > spans.writeCount()) {
+            return false;
+        }
+        for (int i = 0; i < spans.size(); i++) {
+            if (held.covers(spans.clock(i), spans.firstTick(i)) && !peer.equals(lineage.writerOf(spans.clock(i)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

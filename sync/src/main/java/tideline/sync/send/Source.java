@@ -1,0 +1,33 @@
+package tideline.sync.send;
+
+import tideline.sync.local.Confirmations;
+import tideline.sync.local.Context;
+import tideline.sync.local.Counters;
+import tideline.sync.local.Leases;
+import tideline.sync.local.Upkeep;
+
+/** What all of a replica's outbound streams share. */
+public record Source(
+        Context context,
+        Counters counters,
+        Leases leases,
+        Confirmations confirmations,
+        Upkeep upkeep,
+        Admission deltaSlots,
+        Admission snapshotSlots,
+        Feed feed,
+        Snapshots snapshots) {
+
+    public Source(Context context, Counters counters, Leases leases, Confirmations confirmations, Upkeep upkeep) {
+        this(
+                context,
+                counters,
+                leases,
+                confirmations,
+                upkeep,
+                new Admission(context, context.tuning().deltaSlots()),
+                new Admission(context, context.tuning().snapshotSlots()),
+                new Feed(context),
+                new Snapshots(context));
+    }
+}

@@ -1,0 +1,66 @@
+package tideline.sync.send;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import tideline.clock.MalformedException;
+
+/**
+ * Flow control: how many bytes of a stream may be unconfirmed. The window doubles each round trip while confirmations
+ * are prompt and shrinks when they are late, so a fast link fills, and on a slow one a heartbeat is never far behind.
+ *
+ * @param <T> what the sender wants to be reminded of when a message is confirmed
+ */
+public final class Window<T> {
+    /** A sender starts no message once this much is unconfirmed, and a receiver holds it to that. */
+    public static final int MAX_BYTES = 16 << 20;
+
+    /** Charged for each message, so that empty ones are bounded too. */
+    public static final int MESSAGE_BYTES = 64;
+
+    private static final long PROMPT_MILLIS = 1_000;
+
+    private record Sent<T>(long bytes, long atMillis, T note) {}
+
+    private final long minBytes;
+    private final Deque<Sent<T>> unconfirmed = new ArrayDeque<>();
+    private long limitBytes;
+    private long unconfirmedBytes;
+    private long confirmedMessages;
+    private boolean open;
+
+    Window(long minBytes) {
+        this.minBytes = minBytes;
+        this.limitBytes = 4 * minBytes;
+    }
+
+    /** Whether the receiver has accepted the verdict. */
+    boolean isOpen() {
+        return open;
+    }
+
+    boolean hasRoom() {
+        return open && unconfirmedBytes < limitBytes;
+    }
+
+    boolean isEmpty() {
+        return unconfirmed.isEmpty();
+    }
+
+    void sent(long payloadBytes, long nowMillis, T note) {
+        unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, nowMillis, note));
+        unconfirmedBytes += payloadBytes + MESSAGE_BYTES;
+    }
+
+    void confirm(long messages, long nowMillis, Consumer<T> each) {
+        MalformedException.unless(messages <= confirmedMessages + unconfirmed.size(), "confirms what was never sent");
+        open = true;
+        for (; confirmedMessages < messages; confirmedMessages++) {
+            Sent<T> sent = unconfirmed.remove();
+            boolean prompt = nowMillis - sent.atMillis() < PROMPT_MILLIS;
+            limitBytes = Math.clamp(limitBytes + (prompt ? sent.bytes() : -sent.bytes() / 2), minBytes, MAX_BYTES);
+            unconfirmedBytes -= sent.bytes();
+            each.accept(sent.note());
+        }
+    }
+}

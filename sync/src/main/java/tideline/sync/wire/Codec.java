@@ -1,0 +1,235 @@
+package tideline.sync.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.MalformedException;
+import tideline.clock.Tag;
+import tideline.clock.Verdict;
+import tideline.record.block.Block;
+import tideline.sync.Role;
+import tideline.sync.State;
+import tideline.sync.wire.Message.Ack;
+import tideline.sync.wire.Message.Ancestry;
+import tideline.sync.wire.Message.AncestryWanted;
+import tideline.sync.wire.Message.Cancel;
+import tideline.sync.wire.Message.Chunk;
+import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.End;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Offer;
+import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.SnapshotSent;
+import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Message.Writes;
+
+/**
+ * One link's messages as frames: a letter for the kind, then the fields in order.
+ *
+ * <p>It has state, because each map is written as its changes from one that has already crossed the link.
+ */
+public final class Codec {
+    public static final int VERSION = 1;
+    public static final int MAX_HELLO_BYTES = 1024;
+    public static final int MAX_FRAME_BYTES = Block.MAX_BYTES + (8 << 20);
+
+    /** Forty times the fleet that this was built for. It bounds what a peer can make a link remember. */
+    private static final int MAX_MAP_ENTRIES = 100_000;
+
+    private static final long MAX_COUNT = 1L << 60;
+
+    private final Maps sent = new Maps();
+    private final Maps received = new Maps();
+
+    /** The newest maps that have crossed in one direction. */
+    private static final class Maps {
+        private @Nullable ClockMap first;
+        private ClockMap last = ClockMap.EMPTY;
+
+        ClockMap first() {
+            return first == null ? ClockMap.EMPTY : first;
+        }
+
+        ClockMap remember(ClockMap map) {
+            first = first == null ? map : first;
+            last = map;
+            return map;
+        }
+    }
+
+    /** The parts of one frame. Blocks and chunks are parts of their own, so they are not copied. */
+    public byte[][] encode(Message message) {
+        ByteWriter out = new ByteWriter();
+        List<byte[]> payload = List.of();
+        switch (message) {
+            case Hello m -> {
+                out.oneByte('H')
+                        .varLong(VERSION)
+                        .string(m.name())
+                        .oneByte(m.role().ordinal());
+                m.membership().writeTo(out.fixedLong(m.instance()));
+            }
+            case Refusal m -> out.oneByte('!').string(m.reason());
+            case Holding m -> {
+                writeNewest(m.newest(), out.oneByte('M'));
+                out.bool(m.restoring()).bool(m.urgent()).bool(m.needsSnapshot());
+            }
+            case Common m -> {
+                m.heads().writeChanges(received.first(), out.oneByte('C'));
+                m.yours().writeTo(out);
+            }
+            case Heartbeat m -> {
+                out.oneByte('B')
+                        .signedLong(m.sentMillis())
+                        .signedLong(m.echoMillis())
+                        .signedLong(m.wallMillis());
+                writeStance(m.stance(), out.varLong(m.logEnd()).varLong(m.unsentWrites()));
+            }
+            case Request m -> {
+                writeNewest(m.newest(), out.oneByte('R').varLong(m.stream()));
+                out.fixedLong(m.snapshotId()).varLong(m.stagedChunks());
+            }
+            case Ancestry m ->
+                out.oneByte('L')
+                        .varLong(m.stream())
+                        .list(m.clocks(), Clock::writeTo)
+                        .bool(m.last());
+            case Ack m -> out.oneByte('A').varLong(m.stream()).varLong(m.messages());
+            case Cancel m -> out.oneByte('X').varLong(m.stream());
+            case AncestryWanted m -> out.oneByte('?').varLong(m.stream()).list(m.heads(), Tag::writeTo);
+            case Ruling m -> {
+                out.oneByte('V').varLong(m.stream()).oneByte(m.verdict().kind().ordinal());
+                out.varLong(m.verdict().missingWrites())
+                        .varLong(m.relayedWrites())
+                        .varLong(m.logEnd())
+                        .bool(m.busy());
+            }
+            case Writes m -> {
+                out.oneByte('W').varLong(m.stream()).varLong(m.through()).bool(m.backlog());
+                out.list(m.blocks(), (block, _) -> out.varLong(block.length));
+                payload = m.blocks();
+            }
+            case Offer m -> {
+                out.oneByte('O').varLong(m.stream()).fixedLong(m.snapshotId());
+                m.base().writeChanges(sent.last, out);
+                m.map().writeChanges(sent.last, out);
+                out.varLong(m.firstChunk());
+            }
+            case Chunk m -> {
+                out.oneByte('S').varLong(m.stream()).varLong(m.total());
+                payload = List.of(m.bytes());
+            }
+            case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
+            case End m -> out.oneByte('E').varLong(m.stream());
+        }
+        List<byte[]> parts = new ArrayList<>(payload);
+        parts.addFirst(out.toBytes());
+        return parts.toArray(byte[][]::new);
+    }
+
+    /** @throws MalformedException after which the link must end */
+    public Message decode(byte[] frame) {
+        ByteReader in = new ByteReader(frame);
+        Message message = switch (in.oneByte()) {
+            case 'H' -> readHello(in);
+            case '!' -> new Refusal(in.string());
+            case 'M' -> new Holding(readNewest(in), in.bool(), in.bool(), in.bool());
+            case 'C' -> new Common(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
+            case 'B' ->
+                new Heartbeat(in.signedLong(), in.signedLong(), in.signedLong(), count(in), count(in), readStance(in));
+            case 'R' -> new Request(count(in), readNewest(in), in.fixedLong(), count(in));
+            case 'L' -> new Ancestry(count(in), in.list(Clock::readFrom), in.bool());
+            case 'A' -> new Ack(count(in), count(in));
+            case 'X' -> new Cancel(count(in));
+            case '?' -> new AncestryWanted(count(in), in.list(Tag::readFrom));
+            case 'V' -> new Ruling(count(in), readVerdict(in), count(in), count(in), in.bool());
+            case 'W' -> new Writes(count(in), count(in), in.bool(), readBlocks(in));
+            case 'O' ->
+                new Offer(count(in), in.fixedLong(), readMap(received.last, in), readMap(received.last, in), count(in));
+            case 'S' -> new Chunk(count(in), count(in), in.raw(in.remaining()));
+            case '.' -> new SnapshotSent(count(in));
+            case 'E' -> new End(count(in));
+            default -> throw new MalformedException("unknown kind of message");
+        };
+        in.expectEnd();
+        return message;
+    }
+
+    static <E extends Enum<E>> E readEnum(ByteReader in, E[] values) {
+        return values[(int) in.upTo(values.length - 1)];
+    }
+
+    private void writeNewest(ClockMap newest, ByteWriter out) {
+        newest.writeChanges(sent.last, out);
+        sent.remember(newest);
+    }
+
+    private ClockMap readNewest(ByteReader in) {
+        return received.remember(readMap(received.last, in));
+    }
+
+    private static ClockMap readMap(ClockMap base, ByteReader in) {
+        return bounded(ClockMap.readChanges(base, in));
+    }
+
+    private static ClockMap bounded(ClockMap map) {
+        MalformedException.unless(map.size() <= MAX_MAP_ENTRIES, "map is too large");
+        return map;
+    }
+
+    private static Hello readHello(ByteReader in) {
+        long version = in.varLong();
+        MalformedException.unless(version == VERSION, "it speaks protocol " + version + ", not " + VERSION);
+        return new Hello(Clock.readWriter(in), readEnum(in, Role.values()), in.fixedLong(), Membership.readFrom(in));
+    }
+
+    private static void writeStance(Stance stance, ByteWriter out) {
+        out.oneByte(stance.state().ordinal()).bool(stance.cutOff()).bool(stance.wantsStream());
+        out.list(stance.lacks(), (lack, _) -> lack.witness().writeTo(out.varLong(lack.hops())));
+        stance.membership().writeTo(out);
+        out.varLong(stance.newFleetRadius());
+    }
+
+    private static Stance readStance(ByteReader in) {
+        return new Stance(
+                readEnum(in, State.values()), in.bool(), in.bool(), readLacks(in), Membership.readFrom(in), (int)
+                        in.upTo(Short.MAX_VALUE));
+    }
+
+    private static List<Lack> readLacks(ByteReader in) {
+        List<Lack> lacks = new ArrayList<>();
+        for (long left = in.upTo(Lack.MOST_IN_A_HEARTBEAT); left > 0; left--) {
+            int hops = (int) in.upTo(Lack.MAX_HOPS);
+            lacks.add(new Lack(Tag.readFrom(in), hops));
+        }
+        return lacks;
+    }
+
+    private static Verdict readVerdict(ByteReader in) {
+        return new Verdict(readEnum(in, Verdict.Kind.values()), count(in));
+    }
+
+    private static List<byte[]> readBlocks(ByteReader in) {
+        int[] lengths = new int[in.count(Long.BYTES)];
+        for (int i = 0; i < lengths.length; i++) {
+            lengths[i] = in.count(1);
+        }
+        List<byte[]> blocks = new ArrayList<>();
+        for (int length : lengths) {
+            blocks.add(in.raw(length));
+        }
+        return blocks;
+    }
+
+    private static long count(ByteReader in) {
+        return in.upTo(MAX_COUNT);
+    }
+}

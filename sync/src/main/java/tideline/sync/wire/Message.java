@@ -1,0 +1,104 @@
+package tideline.sync.wire;
+
+import java.util.List;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.clock.Verdict;
+import tideline.sync.Role;
+import tideline.sync.State;
+
+/** All that replicas say to each other. docs/protocol.md gives the order. */
+public sealed interface Message {
+
+    /** @param instance random at each start, to tell a redial from a restart or a clone */
+    record Hello(String name, Role role, long instance, Membership membership) implements Message {}
+
+    record Refusal(String reason) implements Message {}
+
+    /**
+     * The sender's newest map.
+     *
+     * @param urgent whether the receiver is behind from the moment it hears this, rather than after the usual grace
+     * @param needsSnapshot whether the receiver was below the sender's cutoff when it last sent its own map
+     */
+    record Holding(ClockMap newest, boolean restoring, boolean urgent, boolean needsSnapshot) implements Message {}
+
+    /**
+     * The answer to the first {@link Holding}. It spares the receiver from asking for the lineage of every writer that
+     * restarted while the two were apart.
+     *
+     * @param heads those of the receiver's heads that the sender holds
+     * @param yours the receiver's own writes that the sender holds
+     */
+    record Common(ClockMap heads, ClockMap yours) implements Message {}
+
+    /**
+     * @param echoMillis the receiver's last {@code sentMillis}, plus the time since it arrived. By the receiver's own
+     *     clock this heartbeat left no earlier, however long it then sat in a buffer.
+     * @param logEnd the position that the sender's log has reached
+     */
+    record Heartbeat(long sentMillis, long echoMillis, long wallMillis, long logEnd, long unsentWrites, Stance stance)
+            implements Message {}
+
+    /**
+     * The part of a heartbeat that is sent at once when it changes.
+     *
+     * @param cutOff whether the sender has peers, and no link to a depot
+     * @param wantsStream a link carries writes, both ways, if either end wants it to
+     * @param newFleetRadius every depot within this many links of the sender is restoring, and has heard from its peers
+     */
+    record Stance(
+            State state,
+            boolean cutOff,
+            boolean wantsStream,
+            List<Lack> lacks,
+            Membership membership,
+            int newFleetRadius) {}
+
+    /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
+    sealed interface ToSource extends Message {
+        long stream();
+    }
+
+    /** @param stagedChunks how much of the snapshot {@code snapshotId} the requester has already; often none */
+    record Request(long stream, ClockMap newest, long snapshotId, long stagedChunks) implements ToSource {}
+
+    /** Parents before children, over as many messages as it takes. */
+    record Ancestry(long stream, List<Clock> clocks, boolean last) implements ToSource {}
+
+    /** Confirms the stream's first {@code messages} blocks or chunks messages. Confirming none accepts the verdict. */
+    record Ack(long stream, long messages) implements ToSource {}
+
+    record Cancel(long stream) implements ToSource {}
+
+    /** From the sending end of a stream. */
+    sealed interface ToRequester extends Message {
+        long stream();
+    }
+
+    record AncestryWanted(long stream, List<Tag> heads) implements ToRequester {}
+
+    /**
+     * @param relayedWrites how many of the missing writes are not the source's own
+     * @param busy whether the requester would do better at another depot
+     */
+    record Ruling(long stream, Verdict verdict, long relayedWrites, long logEnd, boolean busy) implements ToRequester {}
+
+    /**
+     * @param through with these, the requester has all that the source's log holds before this position
+     * @param backlog whether much more is on its way
+     */
+    record Writes(long stream, long through, boolean backlog, List<byte[]> blocks) implements ToRequester {}
+
+    /** A snapshot of {@code map} that leaves out {@code base}. Its chunks follow, from {@code firstChunk}. */
+    record Offer(long stream, long snapshotId, ClockMap base, ClockMap map, long firstChunk) implements ToRequester {}
+
+    /** @param total how many chunks there are, or 0 while the snapshot is still being made */
+    record Chunk(long stream, long total, byte[] bytes) implements ToRequester {}
+
+    record SnapshotSent(long stream) implements ToRequester {}
+
+    /** The source can go no further. The requester keeps what it has, and asks for a new verdict. */
+    record End(long stream) implements ToRequester {}
+}
