@@ -58,7 +58,7 @@ final class Announcements {
         latest.stance().lacks().stream()
                 .filter(lack -> sharedLack != null || !applied.covers(lack.witness()))
                 .min(Comparator.comparing((Lack lack) -> applied.covers(lack.witness()))
-                        .thenComparing(Lack::hops))
+                        .thenComparingInt(Lack::hops))
                 .ifPresent(lack -> sharedLack = lack);
     }
 

@@ -235,7 +235,7 @@ public final class Links implements Installation.Barrier {
                 owed.add(new Owed(session, lack));
             }
         }
-        owed.sort(Comparator.comparing(each -> each.lack().hops()));
+        owed.sort(Comparator.comparingInt(each -> each.lack().hops()));
         Standing.Report report = standing.report();
         for (Session session : sessions) {
             // No peer is told what is owed by itself.
@@ -258,7 +258,7 @@ public final class Links implements Installation.Barrier {
                 .filter(session -> session.mapSentMillis() <= dueMillis)
                 .filter(session -> !session.isStreaming() || (session.isDepot() && context.isDepot()))
                 .filter(session -> !session.knowsMap())
-                .sorted(Comparator.comparing(Session::mapSentMillis))
+                .sorted(Comparator.comparingLong(Session::mapSentMillis))
                 .toList();
         Stream.concat(
                         stale.stream().filter(Session::isStreaming),

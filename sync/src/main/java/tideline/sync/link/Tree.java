@@ -92,7 +92,7 @@ final class Tree {
                         && session.heard().targets().owedSinceMillis() <= nowMillis - GRAFT_MILLIS)
                 .min(Comparator.comparing(
                                 (Session session) -> session.heard().holding().needsSnapshot())
-                        .thenComparing(session -> session.heard().targets().owedSinceMillis()))
+                        .thenComparingLong(session -> session.heard().targets().owedSinceMillis()))
                 .ifPresent(session -> {
                     grafts.add(session);
                     session.tally().usefulMillis = nowMillis;
