@@ -19,7 +19,7 @@ public final class ByteReader {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     /** Far beyond any real clock, and low enough that sums of ticks cannot overflow. */
-    static final long MAX_TICK = 1L << 44;
+    public static final long MAX_TICK = 1L << 44;
 
     private final byte[] bytes;
     private final int end;

@@ -4,20 +4,20 @@ package tideline.clock;
  * A hash table from any long to a positive long, where 0 stands for absent. It is here because this module has no
  * dependencies, and boxing would dominate both catch-up and the lineage's memory.
  */
-final class LongTable {
+public final class LongTable {
     private long[] slots;
     private int size;
 
-    LongTable(int expectedSize) {
+    public LongTable(int expectedSize) {
         slots = new long[4 * Integer.highestOneBit(Math.max(2, expectedSize + expectedSize / 2))];
     }
 
-    long get(long key) {
+    public long get(long key) {
         return slots[slotOf(key) + 1];
     }
 
     /** Raises the key's value to at least {@code value}, and returns what it was. */
-    long raise(long key, long value) {
+    public long raise(long key, long value) {
         int slot = slotOf(key);
         long old = slots[slot + 1];
         if (value > old) {

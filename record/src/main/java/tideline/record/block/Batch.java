@@ -2,8 +2,10 @@ package tideline.record.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import tideline.clock.ByteReader;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
@@ -34,8 +36,10 @@ public final class Batch {
     private final int[] shapeIndexes;
     private final List<List<Replaced>> replaced;
 
-    /** A row has a cell for its id and then one for each value. */
-    private final Texts cells;
+    private final byte[] text;
+
+    /** {@link Slice}s of the text: for each row its id, and then its values. */
+    private final long[] cells;
 
     private final int[] firstCells;
 
@@ -46,7 +50,8 @@ public final class Batch {
             List<Shape> shapes,
             int[] shapeIndexes,
             List<List<Replaced>> replaced,
-            Texts cells) {
+            byte[] text,
+            long[] cells) {
         this.size = replaced.size();
         this.clocks = clocks;
         this.ticks = ticks;
@@ -54,10 +59,13 @@ public final class Batch {
         this.shapes = shapes;
         this.shapeIndexes = shapeIndexes;
         this.replaced = replaced;
+        this.text = text;
         this.cells = cells;
-        this.firstCells = new int[size];
-        for (int row = 1; row < size; row++) {
-            firstCells[row] = firstCells[row - 1] + 1 + shape(row - 1).names().size();
+        this.firstCells = new int[size + 1];
+        int[] widths = new int[shapes.size()];
+        Arrays.setAll(widths, shape -> 1 + shapes.get(shape).names().size());
+        for (int row = 0; row < size; row++) {
+            firstCells[row + 1] = firstCells[row] + widths[shapeIndexes[row]];
         }
     }
 
@@ -92,25 +100,25 @@ public final class Batch {
 
     /** The UTF-8 of every id and value. Not a copy. */
     public byte[] text() {
-        return cells.bytes();
+        return text;
     }
 
     public int idOffset(int row) {
-        return cells.offset(firstCells[row]);
+        return Slice.offset(cells[firstCells[row]]);
     }
 
     public int idLength(int row) {
-        return cells.length(firstCells[row]);
+        return Slice.length(cells[firstCells[row]]);
     }
 
     /** Fields count from 0, in the order of the shape's names. */
     public int valueOffset(int row, int field) {
-        return cells.offset(firstCells[row] + 1 + field);
+        return Slice.offset(cells[firstCells[row] + 1 + field]);
     }
 
     /** 0 where a patch removes the field, since no JSON is empty. */
     public int valueLength(int row, int field) {
-        return cells.length(firstCells[row] + 1 + field);
+        return Slice.length(cells[firstCells[row] + 1 + field]);
     }
 
     public List<Replaced> replaced(int row) {
@@ -130,52 +138,69 @@ public final class Batch {
         return new Write(tag, stamps[row], shape.op(), shape.merge(), key, List.of(fields), replaced(row));
     }
 
-    long highestStamp() {
-        return Arrays.stream(stamps, 0, size).max().orElse(0);
+    long[] cells() {
+        return cells;
     }
 
-    long rawBytes() {
-        long[] ofShape = shapes.stream().mapToLong(Shape::rawBytes).toArray();
-        long total = 0;
+    /** Also takes the row after the last. */
+    int firstCell(int row) {
+        return firstCells[row];
+    }
+
+    List<Tag> tags() {
+        List<Tag> tags = new ArrayList<>(size);
         for (int row = 0; row < size; row++) {
-            total += ofShape[shapeIndexes[row]] + rawBytesOf(replaced(row));
+            tags.add(new Tag(clocks[row], ticks[row]));
         }
-        for (int cell = 0; cell < cells.size(); cell++) {
-            total += cells.length(cell);
+        return tags;
+    }
+
+    long highestStamp() {
+        long highest = 0;
+        for (int row = 0; row < size; row++) {
+            highest = Math.max(highest, stamps[row]);
+        }
+        return highest;
+    }
+
+    /** Stops counting once past {@link Block#MAX_BYTES}, since long lists of names can be shared many times over. */
+    long rawBytes() {
+        long[] ofShape = new long[shapes.size()];
+        Arrays.setAll(ofShape, shape -> shapes.get(shape).rawBytes());
+        long total = Slice.totalLength(cells);
+        for (int row = 0; row < size && total <= Block.MAX_BYTES; row++) {
+            total += ofShape[shapeIndexes[row]] + rawBytesOf(replaced(row));
         }
         return total;
     }
 
     static long rawBytesOf(List<Replaced> replaced) {
         long total = 0;
-        for (int i = 0; i < replaced.size(); i++) {
-            total += REPLACED_BYTES + rawBytesOfNames(replaced.get(i).fields());
+        for (int i = 0; i < replaced.size() && total <= Block.MAX_BYTES; i++) {
+            total += REPLACED_BYTES + Names.rawBytes(replaced.get(i).fields());
         }
         return total;
     }
 
-    static long rawBytesOfNames(List<String> names) {
-        long total = 0;
-        for (int i = 0; i < names.size(); i++) {
-            total += FIELD_BYTES + names.get(i).length();
-        }
-        return total;
-    }
-
-    /** Throws {@link MalformedException} unless a client could have made every one of these writes. */
+    /** Throws {@link MalformedException} unless every row, given a legal shape, is one that a replica could have made. */
     void check() {
-        shapes.forEach(Shape::check);
         for (int row = 0; row < size; row++) {
             MalformedException.unless(Stamps.isLegal(stamps[row]), "illegal stamp");
             int idLength = idLength(row);
             MalformedException.unless(idLength > 0 && idLength <= Key.MAX_ID_BYTES, "id is empty or too long");
-            MalformedException.unless(Syntax.isUtf8(text(), idOffset(row), idLength), "id is not UTF-8");
-            Shape shape = shape(row);
-            for (int field = 0; field < shape.names().size(); field++) {
-                int length = valueLength(row, field);
+            MalformedException.unless(Syntax.isUtf8(text, idOffset(row), idLength), "id is not UTF-8");
+            for (int cell = firstCells[row] + 1; cell < firstCells[row + 1]; cell++) {
+                int length = Slice.length(cells[cell]);
                 MalformedException.unless(
-                        length == 0 ? shape.op() == Op.PATCH : Syntax.isJson(text(), valueOffset(row, field), length),
+                        length == 0
+                                ? shape(row).op() == Op.PATCH
+                                : Syntax.isJson(text, Slice.offset(cells[cell]), length),
                         "value is not one line of JSON");
+            }
+            List<Replaced> entries = replaced(row);
+            for (int i = 0; i < entries.size(); i++) {
+                long tick = entries.get(i).tag().tick();
+                MalformedException.unless(tick > 0 && tick <= ByteReader.MAX_TICK, "replaces an illegal tick");
             }
         }
     }

@@ -2,6 +2,7 @@ package tideline.record.block;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import tideline.clock.ByteReader;
@@ -22,21 +23,15 @@ public final class Block {
 
     public static final int MAX_WRITES = 1 << 16;
 
-    private static final int VERSION = 1;
-
     private final byte[] bytes;
-    private final Spans spans;
+    private final Header header;
     private final int writeCount;
-    private final int rawBytes;
-    private final long highestStamp;
     private final int bodyOffset;
 
-    private Block(byte[] bytes, Spans spans, int rawBytes, long highestStamp, int bodyOffset) {
+    private Block(byte[] bytes, Header header, int bodyOffset) {
         this.bytes = bytes;
-        this.spans = spans;
-        this.writeCount = (int) spans.writeCount();
-        this.rawBytes = rawBytes;
-        this.highestStamp = highestStamp;
+        this.header = header;
+        this.writeCount = (int) header.spans().writeCount();
         this.bodyOffset = bodyOffset;
     }
 
@@ -50,25 +45,24 @@ public final class Block {
         MalformedException.unless(end > 0 && bytes.length <= MAX_BYTES, "block is too short or too long");
         int expected = new ByteReader(bytes, end, Integer.BYTES).fixedInt();
         MalformedException.unless(checksum(bytes, end) == expected, "block fails its checksum");
-        ByteReader in = new ByteReader(bytes, 0, end);
-        MalformedException.unless(in.oneByte() == VERSION, "unknown block version");
-        int rawBytes = (int) in.upTo(MAX_BYTES);
-        long highestStamp = in.fixedLong();
-        Spans spans = readSpans(in);
-        MalformedException.unless(spans.writeCount() > 0 && spans.writeCount() <= MAX_WRITES, "bad count of writes");
-        return new Block(bytes, spans, rawBytes, highestStamp, in.position());
+        try (Unpacker unpacker = new Unpacker(bytes, 0, end)) {
+            return new Block(bytes, Header.readFrom(unpacker), unpacker.in.position());
+        }
     }
 
-    static Block encode(Batch batch, Spans spans) {
+    static Block encode(Batch batch, LongFunction<Clock> openingOf) {
         long rawBytes = batch.rawBytes();
         MalformedException.unless(rawBytes <= MAX_BYTES, "a write is too large for a block");
-        ByteWriter out = new ByteWriter(128 + 24 * batch.size());
-        out.oneByte(VERSION).varLong(rawBytes).fixedLong(batch.highestStamp());
-        writeSpans(spans, out);
-        int bodyOffset = out.size();
-        RowCodec.write(batch, spans, out);
-        out.fixedInt(checksum(out.buffer(), out.size()));
-        return new Block(out.toBytes(), spans, (int) rawBytes, batch.highestStamp(), bodyOffset);
+        Header header = new Header((int) rawBytes, batch.highestStamp(), Spans.of(batch.tags(), openingOf));
+        ByteWriter out = new ByteWriter(256 + 20 * batch.size());
+        try (Packer packer = new Packer(out)) {
+            header.writeTo(packer);
+            int bodyOffset = out.size();
+            Body.write(batch, header.spans(), packer);
+            out.fixedInt(checksum(out.buffer(), out.size()));
+            MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
+            return new Block(out.toBytes(), header, bodyOffset);
+        }
     }
 
     /** Not a copy. */
@@ -82,15 +76,15 @@ public final class Block {
 
     /** About how much memory {@link #batch} takes, with names counted once for every write that has them. */
     public int rawBytes() {
-        return rawBytes;
+        return header.rawBytes();
     }
 
     public Spans spans() {
-        return spans;
+        return header.spans();
     }
 
     public long highestStamp() {
-        return highestStamp;
+        return header.highestStamp();
     }
 
     /**
@@ -101,17 +95,17 @@ public final class Block {
      */
     public void verify() {
         Batch batch = batch();
-        MalformedException.unless(batch.highestStamp() == highestStamp, "highest stamp does not match the header");
-        MalformedException.unless(batch.rawBytes() == rawBytes, "size does not match the header");
+        MalformedException.unless(batch.highestStamp() == highestStamp(), "highest stamp does not match the header");
         batch.check();
     }
 
     /** Decodes the block anew. */
     public Batch batch() {
-        ByteReader body = new ByteReader(bytes, bodyOffset, bytes.length - Integer.BYTES - bodyOffset);
-        Batch batch = RowCodec.read(body, spans, rawBytes);
-        body.expectEnd();
-        return batch;
+        try (Unpacker unpacker = new Unpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
+            Batch batch = Body.read(header, unpacker);
+            MalformedException.unless(batch.rawBytes() == rawBytes(), "size does not match the header");
+            return batch;
+        }
     }
 
     /** Decodes the block anew, into objects. */
@@ -126,32 +120,12 @@ public final class Block {
 
     @Override
     public int hashCode() {
-        return spans.hashCode();
+        return header.hashCode();
     }
 
     @Override
     public String toString() {
         return "block of " + writeCount + " writes in " + bytes.length + " bytes";
-    }
-
-    private static void writeSpans(Spans spans, ByteWriter out) {
-        out.varLong(spans.size());
-        for (int i = 0; i < spans.size(); i++) {
-            out.fixedLong(spans.clock(i)).varLong(spans.firstTick(i)).varLong(spans.lastTick(i) - spans.firstTick(i));
-        }
-        out.list(spans.openings(), Clock::writeTo);
-    }
-
-    private static Spans readSpans(ByteReader in) {
-        long[] clocks = new long[in.count(10)];
-        long[] firstTicks = new long[clocks.length];
-        long[] lastTicks = new long[clocks.length];
-        for (int i = 0; i < clocks.length; i++) {
-            clocks[i] = in.fixedLong();
-            firstTicks[i] = in.tick();
-            lastTicks[i] = firstTicks[i] + in.upTo(MAX_WRITES);
-        }
-        return new Spans(clocks, firstTicks, lastTicks, in.list(Clock::readFrom));
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -4,19 +4,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
-import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import tideline.clock.Clock;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
-import tideline.clock.Spans;
 import tideline.record.Write;
 
 /** Makes blocks, from writes or from other blocks. The order of the writes is always kept. */
 public final class Blocks {
-    private static final int FULL_TEXT_BYTES = 3 << 20;
-
     private Blocks() {}
 
     /**
@@ -25,44 +22,62 @@ public final class Blocks {
      * @throws MalformedException if a write is one that peers would refuse, or a clock's ticks are not consecutive
      */
     public static List<Block> encode(List<Write> writes, Lineage lineage) {
-        return pack(writes, lineage::require);
+        List<Block> blocks = new ArrayList<>();
+        for (int next = 0; next < writes.size(); ) {
+            BatchBuilder builder = new BatchBuilder(writes.size() - next);
+            while (!builder.isFull()) {
+                builder.add(writes.get(next++));
+            }
+            Batch batch = builder.build();
+            batch.shapes().forEach(Shape::check);
+            batch.check();
+            blocks.add(Block.encode(batch, lineage::require));
+        }
+        return blocks;
     }
 
-    /** Makes a few large blocks from many small consecutive ones. */
+    /** Makes a few large blocks from many small consecutive ones, which were encoded here or have been verified. */
     public static List<Block> join(List<Block> blocks) {
-        return repack(blocks, _ -> true);
+        return repack(blocks, blocks.stream().mapToLong(Block::writeCount).sum(), _ -> 0);
     }
 
     /** As {@link #join}, leaving out the writes that are held. */
     public static List<Block> without(List<Block> blocks, Coverage held) {
-        return repack(blocks, write -> !held.covers(write.tag()));
+        List<Block> needed = new ArrayList<>();
+        long missing = 0;
+        for (Block block : blocks) {
+            long missingHere = block.writeCount() - held.overlap(block.spans());
+            if (missingHere > 0) {
+                needed.add(block);
+                missing += missingHere;
+            }
+        }
+        return repack(needed, missing, held::tickOf);
     }
 
-    private static List<Block> repack(List<Block> blocks, Predicate<Write> wanted) {
+    /** Keeps the {@code wanted} writes that lie above their clock's held tick, decoding one block at a time. */
+    private static List<Block> repack(List<Block> blocks, long wanted, LongUnaryOperator heldTickOf) {
+        if (blocks.size() == 1 && blocks.getFirst().writeCount() == wanted) {
+            return List.copyOf(blocks);
+        }
         Map<Long, Clock> openings = new HashMap<>();
-        List<Write> writes = new ArrayList<>();
+        List<Block> packed = new ArrayList<>();
+        long left = wanted;
+        BatchBuilder builder = new BatchBuilder(left);
         for (Block block : blocks) {
             block.spans().openings().forEach(opening -> openings.put(opening.id(), opening));
-            block.writes().stream().filter(wanted).forEach(writes::add);
-        }
-        return pack(writes, openings::get);
-    }
-
-    private static List<Block> pack(List<Write> writes, LongFunction<Clock> openingOf) {
-        List<Block> blocks = new ArrayList<>();
-        for (int from = 0; from < writes.size(); ) {
-            BatchBuilder builder = new BatchBuilder(Math.min(Block.MAX_WRITES, writes.size() - from));
-            int to = from;
-            while (to < writes.size() && builder.size() < Block.MAX_WRITES && builder.textBytes() < FULL_TEXT_BYTES) {
-                builder.add(writes.get(to++));
+            Batch batch = block.batch();
+            for (int row = 0; row < batch.size(); row++) {
+                if (batch.tick(row) > heldTickOf.applyAsLong(batch.clock(row))) {
+                    builder.add(batch, row);
+                    left--;
+                    if (builder.isFull()) {
+                        packed.add(Block.encode(builder.build(), clock -> Objects.requireNonNull(openings.get(clock))));
+                        builder = new BatchBuilder(left);
+                    }
+                }
             }
-            Batch batch = builder.build();
-            batch.check();
-            blocks.add(Block.encode(
-                    batch,
-                    Spans.of(writes.subList(from, to).stream().map(Write::tag).toList(), openingOf)));
-            from = to;
         }
-        return blocks;
+        return packed;
     }
 }

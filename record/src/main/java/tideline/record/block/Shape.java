@@ -1,9 +1,8 @@
 package tideline.record.block;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.HashSet;
 import java.util.List;
+import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -40,7 +39,7 @@ public record Shape(String collection, Op op, Merge merge, List<String> names) {
 
     /** What a write of this shape adds to {@link Block#rawBytes}, apart from its text and what it replaces. */
     long rawBytes() {
-        return Batch.ROW_BYTES + collection.length() + Batch.rawBytesOfNames(names);
+        return Batch.ROW_BYTES + collection.length() + Names.rawBytes(names);
     }
 
     void check() {
@@ -49,15 +48,16 @@ public record Shape(String collection, Op op, Merge merge, List<String> names) {
         MalformedException.unless(new HashSet<>(names).size() == names.size(), "a field is named twice");
     }
 
-    /** Refuses half a surrogate pair, which {@link String#getBytes} would quietly turn into another name or id. */
-    static byte[] utf8(String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        for (int i = 0; i < text.length(); i++) {
-            if (Character.isSurrogate(text.charAt(i))) {
-                MalformedException.unless(new String(bytes, UTF_8).equals(text), "unpaired surrogate");
-                break;
-            }
-        }
-        return bytes;
+    void writeTo(ByteWriter out) {
+        Names.write(names, out.string(collection).oneByte(op.ordinal()).oneByte(merge.ordinal()));
+    }
+
+    static Shape readFrom(Names names) {
+        String collection = names.in.string();
+        Op op = Op.values()[(int) names.in.upTo(Op.values().length - 1)];
+        Merge merge = Merge.values()[(int) names.in.upTo(Merge.values().length - 1)];
+        Shape shape = new Shape(collection, op, merge, names.read());
+        shape.check();
+        return shape;
     }
 }

@@ -1,0 +1,72 @@
+package tideline.record.block;
+
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Numbers the distinct slices of one array of text, in order of first appearance. */
+final class Dictionary {
+    /** So that no client can choose ids that collide. The numbering, and so a block's bytes, do not depend on it. */
+    private static final long SALT = ThreadLocalRandom.current().nextLong();
+
+    private final byte[] text;
+    private final Longs entries;
+
+    /** Open addressing. A slot is 0, or a hash above its entry's number plus one. */
+    private long[] slots;
+
+    Dictionary(byte[] text, int expectedSize) {
+        this.text = text;
+        this.entries = new Longs(expectedSize);
+        this.slots = new long[4 * Integer.highestOneBit(expectedSize + 1)];
+    }
+
+    /** The slice's number, which is the dictionary's former size if it is new. */
+    int add(long slice) {
+        int hash = hash(slice);
+        int mask = slots.length - 1;
+        int at = hash & mask;
+        for (; slots[at] != 0; at = (at + 1) & mask) {
+            int number = (int) slots[at] - 1;
+            if ((int) (slots[at] >>> 32) == hash && Slice.equal(text, entries.get(number), slice)) {
+                return number;
+            }
+        }
+        entries.add(slice);
+        slots[at] = (long) hash << 32 | size();
+        if (2 * size() > slots.length) {
+            grow();
+        }
+        return size() - 1;
+    }
+
+    int size() {
+        return entries.size();
+    }
+
+    long[] entries() {
+        return entries.toArray();
+    }
+
+    private int hash(long slice) {
+        long hash = SALT + Slice.length(slice);
+        for (int at = 0; at < Slice.length(slice); at += Long.BYTES) {
+            long mixed = hash ^ Slice.word(text, slice, at);
+            hash = Math.unsignedMultiplyHigh(mixed, 0x9E3779B97F4A7C15L) ^ (mixed * 0x9E3779B97F4A7C15L);
+        }
+        return (int) (hash ^ hash >>> 32);
+    }
+
+    private void grow() {
+        long[] old = slots;
+        slots = new long[2 * old.length];
+        int mask = slots.length - 1;
+        for (long slot : old) {
+            if (slot != 0) {
+                int at = (int) (slot >>> 32) & mask;
+                while (slots[at] != 0) {
+                    at = (at + 1) & mask;
+                }
+                slots[at] = slot;
+            }
+        }
+    }
+}
