@@ -1,0 +1,192 @@
+package tideline.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import tideline.server.certs.Credentials;
+
+/** The socket's side of a link, on the socket's thread: admits the peer, and passes its frames to the loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed close needs no more doing
+final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int FIRST_FRAME_TIMEOUT_SECONDS = 15;
+
+    /** Reading stops while the loop has this many of the socket's reads yet to look at. */
+    private static final int MAX_UNSEEN_READS = 16;
+
+    /** What the network wants to know of a link's progress. Called on the socket's thread. */
+    interface Observer {
+        /** The peer is who it says, if there is TLS to tell. */
+        void admitted();
+
+        void firstFrameCame();
+
+        void refused(String reason);
+    }
+
+    private final Channel channel;
+    private final Executor loop;
+    private final SocketConnection connection;
+    private final Predicate<X509Certificate> isRevoked;
+    private final Observer observer;
+    private final Frames decoder = new Frames();
+    private List<byte[]> frames = new ArrayList<>();
+    private int unreportedBytes;
+    private int unseenReads;
+    private boolean admitted;
+    private boolean spoken;
+    private @Nullable X509Certificate certificate;
+    private @Nullable String failure;
+
+    Receiver(
+            Channel channel,
+            Executor loop,
+            SocketConnection connection,
+            Predicate<X509Certificate> isRevoked,
+            Observer observer) {
+        this.channel = channel;
+        this.loop = loop;
+        this.connection = connection;
+        this.isRevoked = isRevoked;
+        this.observer = observer;
+    }
+
+    /** Joins the channel's pipeline, around the TLS handler if it has one. */
+    void install() {
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                unreportedBytes += ((ByteBuf) bytes).readableBytes();
+                context.fireChannelRead(bytes);
+                report();
+            }
+        });
+        channel.pipeline().addLast(new FlushConsolidationHandler(16, true), this);
+        loop.execute(() -> connection.opened(channel));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        Runnable giveUp = () -> {
+            if (!spoken) {
+                fail("the peer said nothing in time");
+            }
+        };
+        var timer = channel.eventLoop().schedule(giveUp, FIRST_FRAME_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> timer.cancel(false));
+        if (channel.pipeline().get(SslHandler.class) == null) {
+            admit(null);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+            throws SSLPeerUnverifiedException, CertificateException {
+        if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+            fail("the TLS handshake failed: " + describe(handshake.cause()));
+        } else if (event instanceof SslHandshakeCompletionEvent) {
+            var session = channel.pipeline().get(SslHandler.class).engine().getSession();
+            certificate = (X509Certificate) session.getPeerCertificates()[0];
+            String name = Credentials.nameIn(certificate);
+            if (!failIfRevoked()) {
+                admit(name);
+            }
+        }
+    }
+
+    /** Returns whether the link was ended. */
+    boolean failIfRevoked() {
+        if (certificate == null || !isRevoked.test(certificate)) {
+            return false;
+        }
+        fail("the certificate of " + certificate.getSubjectX500Principal() + " is revoked");
+        return true;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        if (admitted && failure == null) {
+            decoder.decode(bytes, frames::add);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        report();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(describe(cause));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        report();
+        String reason = Objects.requireNonNullElse(failure, "closed by the peer");
+        loop.execute(() -> connection.lost(reason));
+    }
+
+    private void admit(@Nullable String name) {
+        admitted = true;
+        loop.execute(() -> connection.admitted(channel, name));
+        observer.admitted();
+    }
+
+    private void report() {
+        if (!admitted || (unreportedBytes == 0 && frames.isEmpty())) {
+            return;
+        }
+        if (!spoken && !frames.isEmpty()) {
+            spoken = true;
+            observer.firstFrameCame();
+        }
+        int byteCount = unreportedBytes;
+        List<byte[]> complete = frames;
+        unreportedBytes = 0;
+        frames = new ArrayList<>();
+        // One word back for many reads, so that a quiet link wakes the socket's thread no more than it must.
+        boolean last = ++unseenReads == MAX_UNSEEN_READS / 2;
+        channel.config().setAutoRead(unseenReads < MAX_UNSEEN_READS);
+        loop.execute(() -> {
+            connection.received(byteCount, complete);
+            if (last) {
+                channel.eventLoop().execute(this::loopCaughtUp);
+            }
+        });
+    }
+
+    private void loopCaughtUp() {
+        unseenReads = 0;
+        channel.config().setAutoRead(true);
+    }
+
+    private void fail(String reason) {
+        if (failure == null && !spoken && !connection.isClosed()) {
+            observer.refused(reason);
+        }
+        failure = Objects.requireNonNullElse(failure, reason);
+        channel.close();
+    }
+
+    /** Cut short, since Netty quotes in full what a stranger sent. */
+    static String describe(Throwable failure) {
+        String text = Objects.requireNonNullElse(
+                failure.getMessage(), failure.getClass().getSimpleName());
+        return text.substring(0, Math.min(text.length(), 200));
+    }
+}

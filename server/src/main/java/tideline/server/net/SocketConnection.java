@@ -1,0 +1,136 @@
+package tideline.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Connection;
+
+/** The loop's side of a link. {@link Receiver} is the socket's side, and calls this only by way of the loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
+final class SocketConnection implements Connection {
+    private static final int WRITABLE_BELOW_BYTES = 256 * 1024;
+
+    /** A peer that asks and asks but never reads would otherwise fill the memory with answers. */
+    private static final long MAX_QUEUED_BYTES = 2L * Frames.MAX_BYTES;
+
+    /** What Netty keeps for each queued frame, roughly. */
+    private static final int FRAME_OVERHEAD_BYTES = 512;
+
+    private final Executor loop;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final List<ByteBuf> early = new ArrayList<>();
+    private @Nullable Listener listener;
+    private @Nullable Channel channel;
+    private @Nullable String provenName;
+    private boolean admitted;
+    private volatile boolean closed;
+
+    SocketConnection(Executor loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public void send(byte[]... parts) {
+        if (closed) {
+            return;
+        }
+        ByteBuf frame = Frames.encode(parts);
+        if (queuedBytes.addAndGet(weight(frame)) > MAX_QUEUED_BYTES) {
+            loop.execute(() -> lost("the peer does not read what it is sent"));
+        } else if (admitted && channel != null) {
+            write(channel, frame);
+        } else {
+            early.add(frame);
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return queuedBytes.get() < WRITABLE_BELOW_BYTES;
+    }
+
+    @Override
+    public @Nullable String provenName() {
+        return provenName;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        listener = null;
+        early.clear();
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    /** From any thread. */
+    boolean isClosed() {
+        return closed;
+    }
+
+    void reportTo(Listener listener) {
+        this.listener = closed ? null : listener;
+    }
+
+    void opened(Channel channel) {
+        this.channel = channel;
+        if (closed) {
+            channel.close();
+        }
+    }
+
+    /** Nothing is sent before this, so a revoked peer is told nothing. */
+    void admitted(Channel channel, @Nullable String provenName) {
+        this.provenName = provenName;
+        admitted = true;
+        early.forEach(frame -> write(channel, frame));
+        early.clear();
+    }
+
+    void received(int byteCount, List<byte[]> frames) {
+        if (listener != null) {
+            listener.onBytes(byteCount);
+        }
+        for (byte[] frame : frames) {
+            if (listener != null) {
+                listener.onFrame(frame);
+            }
+        }
+    }
+
+    void lost(String reason) {
+        Listener last = listener;
+        close();
+        if (last != null) {
+            last.onClosed(reason);
+        }
+    }
+
+    private void write(Channel channel, ByteBuf frame) {
+        int weight = weight(frame);
+        channel.writeAndFlush(frame).addListener(written -> {
+            long left = queuedBytes.addAndGet(-weight);
+            if (!written.isSuccess()) {
+                // Whatever came next would follow a gap.
+                channel.close();
+            } else if (left < WRITABLE_BELOW_BYTES && left + weight >= WRITABLE_BELOW_BYTES) {
+                loop.execute(this::drained);
+            }
+        });
+    }
+
+    private void drained() {
+        if (listener != null && isWritable()) {
+            listener.onWritable();
+        }
+    }
+
+    private static int weight(ByteBuf frame) {
+        return frame.readableBytes() + FRAME_OVERHEAD_BYTES;
+    }
+}

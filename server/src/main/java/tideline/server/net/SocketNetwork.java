@@ -1,0 +1,159 @@
+package tideline.server.net;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.security.cert.X509Certificate;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tideline.server.certs.Credentials;
+import tideline.sync.host.Connection;
+import tideline.sync.host.Network;
+
+/** Links over TCP, with mutual TLS if there are credentials. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed close needs no more doing
+public final class SocketNetwork implements Network, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
+
+    /** Callers that have yet to send a frame. At the bound the oldest goes, so stalling locks nobody out. */
+    private static final int MAX_STRANGERS = 1024;
+
+    private static final long COMPLAINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Executor loop;
+    private final @Nullable Supplier<Credentials> credentials;
+    private final boolean loopbackOnly;
+    private final Sockets sockets =
+            new Sockets("links", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+    private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
+    private final Map<Channel, Receiver> links = new ConcurrentHashMap<>();
+    private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+    private long refusals;
+    private long lastComplaintNanos = System.nanoTime() - COMPLAINT_INTERVAL_NANOS;
+
+    public SocketNetwork(Executor loop, @Nullable Supplier<Credentials> credentials, boolean loopbackOnly) {
+        this.loop = loop;
+        this.credentials = credentials;
+        this.loopbackOnly = loopbackOnly;
+    }
+
+    /** See {@link Sockets#bind}. The acceptor is called on the loop, and only for peers that TLS has let in. */
+    public Channel bind(Address address, Function<Connection, Connection.Listener> acceptor) throws IOException {
+        return sockets.bind(address, channel -> {
+            var connection = new SocketConnection(loop);
+            meetStranger(channel);
+            setUp(channel, connection, Credentials::accepting, () -> connection.reportTo(acceptor.apply(connection)));
+        });
+    }
+
+    @Override
+    public Connection dial(String address, Connection.Listener listener) {
+        var connection = new SocketConnection(loop);
+        connection.reportTo(listener);
+        resolver.execute(() -> {
+            try {
+                if (!connection.isClosed()) {
+                    connect(Address.parse(address).resolve(), connection);
+                }
+            } catch (UnknownHostException | IllegalArgumentException e) {
+                loop.execute(() -> connection.lost("cannot resolve " + address));
+            }
+        });
+        return connection;
+    }
+
+    /** Ends the links of peers that have been revoked since they were let in. */
+    public void dropRevoked() {
+        links.forEach((channel, receiver) -> channel.eventLoop().execute(receiver::failIfRevoked));
+    }
+
+    /** How many links have failed before their first frame. */
+    public synchronized long refusals() {
+        return refusals;
+    }
+
+    @Override
+    public void close() {
+        resolver.shutdown();
+        sockets.close();
+    }
+
+    private void connect(InetSocketAddress address, SocketConnection connection) {
+        if (loopbackOnly && !address.getAddress().isLoopbackAddress()) {
+            loop.execute(() -> connection.lost(address + " is beyond loopback, which needs --tls or --insecure"));
+            return;
+        }
+        sockets.connect(address, channel -> setUp(channel, connection, Credentials::dialling, () -> {}))
+                .addListener(connected -> {
+                    if (!connected.isSuccess()) {
+                        loop.execute(() -> connection.lost(Receiver.describe(connected.cause())));
+                    }
+                });
+    }
+
+    private void setUp(
+            Channel channel, SocketConnection connection, Function<Credentials, SslContext> side, Runnable onAdmitted) {
+        Sockets.keepKernelQueueShort(channel);
+        if (credentials != null) {
+            channel.pipeline().addLast(side.apply(credentials.get()).newHandler(channel.alloc()));
+        }
+        var receiver = new Receiver(channel, loop, connection, this::isRevoked, new Receiver.Observer() {
+            @Override
+            public void admitted() {
+                loop.execute(onAdmitted);
+            }
+
+            @Override
+            public void firstFrameCame() {
+                forgetStranger(channel);
+            }
+
+            @Override
+            public void refused(String reason) {
+                complain(channel, reason);
+            }
+        });
+        receiver.install();
+        links.put(channel, receiver);
+        channel.closeFuture().addListener(_ -> {
+            links.remove(channel);
+            forgetStranger(channel);
+        });
+    }
+
+    private boolean isRevoked(X509Certificate certificate) {
+        return credentials != null && credentials.get().isRevoked(certificate);
+    }
+
+    private synchronized void meetStranger(Channel channel) {
+        strangers.add(channel);
+        if (strangers.size() > MAX_STRANGERS) {
+            strangers.removeFirst().close();
+        }
+    }
+
+    private synchronized void forgetStranger(Channel channel) {
+        strangers.remove(channel);
+    }
+
+    /** Now and then only, or a stranger could fill the disk with our log. */
+    private synchronized void complain(Channel channel, String reason) {
+        refusals++;
+        if (System.nanoTime() - lastComplaintNanos >= COMPLAINT_INTERVAL_NANOS) {
+            lastComplaintNanos = System.nanoTime();
+            LOG.warn("no link with {}: {} ({} such so far)", channel.remoteAddress(), reason, refusals);
+        }
+    }
+}
