@@ -16,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tideline.server.http.Problem;
+import tideline.server.http.Request;
 
 /** Who may do what. Secrets are looked up by their hash, so that the time a refusal takes says nothing about them. */
 public final class Tokens {
@@ -28,17 +29,17 @@ public final class Tokens {
     }
 
     /** Lets everybody do everything. */
-    public static final Tokens NONE_NEEDED = new Tokens(Map.of(), Access.ADMIN);
+    public static final Tokens NONE_NEEDED = new Tokens(Map.of(), false);
 
     private static final Pattern LINE = Pattern.compile("(read|write|admin)\\s+([!-~]{16,512})");
     private static final String BEARER = "Bearer ";
 
     private final Map<String, Access> byHash;
-    private final Access anonymous;
+    private final boolean needsSecret;
 
-    private Tokens(Map<String, Access> byHash, Access anonymous) {
+    private Tokens(Map<String, Access> byHash, boolean needsSecret) {
         this.byHash = byHash;
-        this.anonymous = anonymous;
+        this.needsSecret = needsSecret;
     }
 
     /** Reads lines such as {@code write SECRET}. Blank lines and those that start with '#' are skipped. */
@@ -55,13 +56,25 @@ public final class Tokens {
                         + " should be read, write or admin, and then a secret of at least 16 characters");
             }
         }
-        return new Tokens(byHash, Access.PUBLIC);
+        return new Tokens(byHash, true);
     }
 
-    void require(Access needed, @Nullable String authorization) {
-        if (anonymous.compareTo(needed) >= 0) {
-            return;
+    void admit(Request request, Access needed) {
+        if (needsSecret) {
+            require(needed, request.header("Authorization"));
+        } else {
+            refuseOtherSites(request.header("Origin"), request.header("Host"));
         }
+    }
+
+    /** With no secret to stop it, any web page open on this machine could post a batch. Browsers say whose it is. */
+    private static void refuseOtherSites(@Nullable String origin, @Nullable String host) {
+        if (origin != null && !origin.endsWith("://" + host)) {
+            throw new Problem(403, "Pages from other sites may not call this replica. Open its own page, at /.");
+        }
+    }
+
+    private void require(Access needed, @Nullable String authorization) {
         Access granted = authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
                 ? byHash.get(hash(authorization.substring(BEARER.length()).strip()))
                 : null;
@@ -77,8 +90,12 @@ public final class Tokens {
     }
 
     private static String hash(String secret) {
+        return HexFormat.of().formatHex(sha256().digest(secret.getBytes(UTF_8)));
+    }
+
+    static MessageDigest sha256() {
         try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }

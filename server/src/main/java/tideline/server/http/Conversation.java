@@ -97,10 +97,12 @@ final class Conversation implements Runnable {
         idleSinceNanos = BUSY;
         var request = new Request(head, wire, budget);
         Response response;
-        try (request) {
+        try {
             response = handler.handle(request);
         } catch (RuntimeException e) {
             response = explain(head, e);
+        } finally {
+            request.releaseBody();
         }
         boolean keepOpen = answer(head, response, request.leavesConnectionUsable());
         idleSinceNanos = System.nanoTime();

@@ -12,12 +12,12 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One request. Its body stays on the wire until the handler asks for it, so a stranger's is never held in memory. */
-public final class Request implements AutoCloseable {
+public final class Request {
     /** So much of every body is outside the budget, so that small writes never wait behind large ones. */
     private static final int FREE_BYTES = 16 * 1024;
 
     private static final long MAX_SKIPPED_BYTES = 256L << 20;
-    private static final Duration PATIENCE = Duration.ofSeconds(120);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(3);
     private static final Duration RECHECK = Duration.ofMillis(500);
 
@@ -55,6 +55,15 @@ public final class Request implements AutoCloseable {
 
     public boolean clientHasGone() {
         return !wire.isOpen();
+    }
+
+    /** For long work to call now and then: virtual threads are not pre-empted, and the client may have given up. */
+    @SuppressWarnings("ThreadPriorityCheck") // the yield is for fairness, not for correctness
+    public void giveWay() throws IOException {
+        if (clientHasGone()) {
+            throw new IOException("the client has gone");
+        }
+        Thread.yield();
     }
 
     /** Reads the whole body, waiting for memory if need be. A body over the limit is refused with this advice. */
@@ -125,8 +134,7 @@ public final class Request implements AutoCloseable {
     }
 
     /** Gives the body's memory back to the budget. */
-    @Override
-    public void close() {
+    public void releaseBody() {
         share.close();
     }
 }

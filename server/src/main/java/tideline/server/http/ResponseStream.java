@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /** Sends one response: a short one whole and with its length, a long or flushed one in chunks. */
-@SuppressWarnings("ThreadPriorityCheck") // the yield is for fairness, not for correctness
 final class ResponseStream extends OutputStream {
     private static final int CHUNK_BYTES = 32 * 1024;
 
@@ -46,8 +45,6 @@ final class ResponseStream extends OutputStream {
         pending.writeBytes(bytes, offset, length);
         if (pending.readableBytes() >= CHUNK_BYTES) {
             flush();
-            // Virtual threads are not pre-empted, and an export to a fast reader would never block.
-            Thread.yield();
         }
     }
 

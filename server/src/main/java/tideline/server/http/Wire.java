@@ -44,10 +44,13 @@ final class Wire extends ChannelInboundHandlerAdapter {
     private static final int MAX_CHUNK_BYTES = 64 * 1024;
     private static final int MAX_QUEUED_PARTS = 4;
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration HALF_OPEN = Duration.ofSeconds(2);
 
     private final Channel channel;
     private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
     private volatile boolean midRequest;
+    private volatile boolean inputEnded;
+    private volatile long inputEndedAtNanos;
 
     Wire(Channel channel) {
         this.channel = channel;
@@ -73,8 +76,9 @@ final class Wire extends ChannelInboundHandlerAdapter {
         return midRequest;
     }
 
+    /** A client that has closed looks like one that has only finished sending, so both get a moment more. */
     boolean isOpen() {
-        return channel.isActive();
+        return channel.isActive() && !(inputEnded && System.nanoTime() - inputEndedAtNanos > HALF_OPEN.toNanos());
     }
 
     void send(Object message) throws IOException {
@@ -109,6 +113,8 @@ final class Wire extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            inputEndedAtNanos = System.nanoTime();
+            inputEnded = true;
             parts.add(new End());
         }
     }

@@ -1,0 +1,37 @@
+package tideline.server;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import tideline.server.net.Address;
+import tideline.sync.Settings;
+
+/**
+ * All that a replica's process is told at its start.
+ *
+ * @param listen where peers may dial it, or null if it only dials
+ */
+public record Config(
+        Settings replica,
+        Path data,
+        Address http,
+        @Nullable Address listen,
+        Duration logRetention,
+        long logMaxBytes,
+        Security security) {
+
+    /**
+     * @param tls the replica's certificate folder, for mutual TLS on links
+     * @param httpTls whether clients too are served with that certificate
+     * @param tokens the file of clients' bearer tokens
+     * @param insecure lifts the rule that what is unprotected stays on loopback
+     */
+    public record Security(
+            @Nullable Path tls, boolean httpTls, @Nullable Path tokens, boolean insecure) {
+        public static final Security LOOPBACK_ONLY = new Security(null, false, null, false);
+
+        boolean confinesLinks() {
+            return tls == null && !insecure;
+        }
+    }
+}

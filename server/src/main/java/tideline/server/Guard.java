@@ -1,0 +1,98 @@
+package tideline.server;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.server.api.Tokens;
+import tideline.server.certs.Credentials;
+import tideline.server.net.Address;
+
+/** Keeps strangers out: refuses a start that would leave a door open, and holds the certificates and tokens. */
+final class Guard {
+    private final boolean httpTls;
+    private final @Nullable Watched<Credentials> credentials;
+    private final @Nullable Watched<Tokens> tokens;
+
+    Guard(Config config) throws StartupException {
+        requireNothingExposed(config);
+        Path tls = config.security().tls();
+        Path tokenFile = config.security().tokens();
+        String name = config.replica().name();
+        httpTls = config.security().httpTls();
+        credentials =
+                tls == null ? null : watch("certificates", Credentials.files(tls), () -> new Credentials(tls, name));
+        tokens = tokenFile == null ? null : watch("tokens", List.of(tokenFile), () -> Tokens.read(tokenFile));
+    }
+
+    /** Null if links go without TLS. */
+    @Nullable
+    Supplier<Credentials> credentials() {
+        return credentials;
+    }
+
+    @Nullable
+    Instant certificateExpiry() {
+        return credentials == null ? null : credentials.get().expiry();
+    }
+
+    Tokens tokens() {
+        return tokens == null ? Tokens.NONE_NEEDED : tokens.get();
+    }
+
+    void secureClient(Channel channel) {
+        if (httpTls && credentials != null) {
+            channel.pipeline().addFirst(credentials.get().https().newHandler(channel.alloc()));
+        }
+    }
+
+    /** Picks up files that have changed. Returns whether the certificates have. */
+    boolean refresh() {
+        if (tokens != null) {
+            tokens.refresh();
+        }
+        return credentials != null && credentials.refresh();
+    }
+
+    private static <T> Watched<T> watch(String what, List<Path> files, Watched.Reader<T> reader)
+            throws StartupException {
+        try {
+            return new Watched<>(what, files, reader);
+        } catch (IOException | GeneralSecurityException e) {
+            String reason = e instanceof NoSuchFileException ? "there is no " + e.getMessage() : e.getMessage();
+            throw new StartupException("cannot use the " + what + ": " + reason, e);
+        }
+    }
+
+    private static void requireNothingExposed(Config config) throws StartupException {
+        Config.Security security = config.security();
+        if (security.httpTls() && security.tls() == null) {
+            throw new StartupException("--http-tls needs the certificate that --tls gives");
+        }
+        if (security.confinesLinks()) {
+            requireLoopback("--http", config.http());
+            if (config.listen() != null) {
+                requireLoopback("--listen", config.listen());
+            }
+            for (String peer : config.replica().peers()) {
+                requireLoopback("--peer", Address.parse(peer));
+            }
+        }
+        if (security.tokens() == null && !security.insecure() && !config.http().isLoopback()) {
+            throw new StartupException("--http " + config.http()
+                    + " is beyond loopback, so clients need a token: give --tokens FILE, or --insecure on a test rig");
+        }
+    }
+
+    private static void requireLoopback(String flag, Address address) throws StartupException {
+        if (!address.isLoopback()) {
+            throw new StartupException(flag + " " + address
+                    + " is not a loopback address: give --tls CERT_DIR, or --insecure on a test rig");
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package tideline.server;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tideline.log.LogDamagedException;
+import tideline.log.UnknownFormatException;
+import tideline.record.DiskFullException;
+import tideline.server.api.Api;
+import tideline.server.api.Metrics;
+import tideline.server.api.Node;
+import tideline.server.api.Runs;
+import tideline.server.http.HttpService;
+import tideline.server.net.Address;
+import tideline.server.net.SocketNetwork;
+import tideline.server.net.Sockets;
+import tideline.server.net.ThreadedLoop;
+import tideline.store.StoreDamagedException;
+import tideline.sync.Replica;
+import tideline.sync.host.Host;
+import tideline.sync.host.Lane;
+
+/** A running replica: its files, its loop, its links and its HTTP API, put together. */
+public final class Server implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final int MAX_CLIENT_CONNECTIONS = 4096;
+    private static final Duration GRACE = Duration.ofSeconds(3);
+
+    /** On its way into the log a body takes up to about twenty times its size, if all of its fields are tiny. */
+    private static final long BODY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final ThreadedLoop loop = new ThreadedLoop(failure::complete);
+    private final Closer resources;
+    private final Guard guard;
+    private final SocketNetwork network;
+    private final Replica replica;
+    private final Node node;
+    private final HttpService http;
+    private final Channel clientPort;
+    private final @Nullable Channel peerPort;
+    private final Config config;
+
+    /** Returns once the replica has recovered, and answers clients and peers. */
+    public static Server start(Config config) throws StartupException {
+        var resources = new Closer();
+        try {
+            var server = new Server(config, resources);
+            server.openDoors();
+            return server;
+        } catch (IOException
+                | UncheckedIOException
+                | DiskFullException
+                | UnknownFormatException
+                | LogDamagedException
+                | StoreDamagedException e) {
+            resources.close();
+            throw new StartupException("cannot open the data in " + config.data() + ": " + e.getMessage(), e);
+        } catch (StartupException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    private Server(Config config, Closer resources) throws IOException, StartupException {
+        RandomGenerator random = new SecureRandom();
+        this.config = config;
+        this.resources = resources;
+        guard = new Guard(config);
+        DataFolder folder =
+                resources.add(DataFolder.open(config.data(), config.replica().name()));
+        network = resources.add(
+                new SocketNetwork(loop, guard.credentials(), config.security().confinesLinks()));
+        StoredReplica stored = resources.add(StoredReplica.open(
+                config, folder, new Host(loop, network, random, event -> LOG.info("{}", event.describe()))));
+        replica = stored.replica();
+        node = new Node(replica, loop, stored.storage());
+        Runs runs = Runs.begin(
+                folder.runs(),
+                random.nextLong(),
+                stored.storage().log().extent().end());
+        http = new HttpService(
+                new Api(node, runs, guard::tokens, new Metrics(this::vitals)),
+                MAX_CLIENT_CONNECTIONS,
+                BODY_BUDGET_BYTES);
+        Sockets sockets = resources.add(new Sockets("http", 2));
+        clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));
+        Address listen = config.listen();
+        peerPort = listen == null ? null : bind("--listen", listen, address -> network.bind(address, replica::accept));
+    }
+
+    /** With the port that the system chose, if it was given 0. */
+    public Address httpAddress() {
+        return boundAddress(config.http(), clientPort);
+    }
+
+    public @Nullable Address listenAddress() {
+        return config.listen() == null || peerPort == null ? null : boundAddress(config.listen(), peerPort);
+    }
+
+    /** Blocks until a broken invariant or a failed disk has stopped the replica. The process should then end. */
+    public Throwable awaitFailure() {
+        return failure.join();
+    }
+
+    /** Answers the requests under way, and then stops. */
+    @Override
+    public void close() {
+        try {
+            clientPort.close().awaitUninterruptibly();
+            node.beginShutdown();
+            http.drain(GRACE);
+            var stopped = CompletableFuture.runAsync(replica::stop, loop);
+            stopped.completeOnTimeout(null, GRACE.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            boolean quiet = loop.halt(GRACE);
+            network.close();
+            if (quiet && http.awaitSilence(GRACE)) {
+                resources.close();
+            } else {
+                // Closing the store under a running thread would crash, and all that was saved is in the log.
+                LOG.warn("stopping with work still running; the next start recovers from the log");
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void openDoors() {
+        loop.execute(replica::start);
+        loop.execute(this::watchFiles);
+        if (peerPort != null) {
+            peerPort.config().setAutoRead(true);
+        }
+        clientPort.config().setAutoRead(true);
+    }
+
+    private void serveClient(Channel channel) {
+        guard.secureClient(channel);
+        http.serve(channel);
+    }
+
+    private void watchFiles() {
+        loop.offload(Lane.LIVE, guard::refresh, newCertificates -> {
+            if (newCertificates) {
+                network.dropRevoked();
+            }
+            loop.schedule(1_000, this::watchFiles);
+        });
+    }
+
+    private Metrics.Vitals vitals() {
+        return new Metrics.Vitals(http.connectionCount(), network.refusals(), guard.certificateExpiry());
+    }
+
+    private interface Binder {
+        Channel bind(Address address) throws IOException;
+    }
+
+    private static Channel bind(String flag, Address address, Binder binder) throws StartupException {
+        try {
+            return binder.bind(address);
+        } catch (IOException e) {
+            throw new StartupException(
+                    "cannot listen on " + address + ": " + e.getMessage() + "; free the port, or give another " + flag,
+                    e);
+        }
+    }
+
+    private static Address boundAddress(Address asked, Channel port) {
+        return new Address(asked.host(), ((InetSocketAddress) port.localAddress()).getPort());
+    }
+}

@@ -1,0 +1,124 @@
+package tideline.server.api;
+
+import static tideline.server.api.Tokens.Access.PUBLIC;
+import static tideline.server.api.Tokens.Access.READ;
+import static tideline.server.api.Tokens.Access.WRITE;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import tideline.record.Op;
+import tideline.server.http.Handler;
+import tideline.server.http.Problem;
+import tideline.server.http.Request;
+import tideline.server.http.Response;
+import tideline.server.http.Target;
+import tideline.sync.State;
+
+/** The HTTP API: its routes, who may call each, and what every answer carries. */
+public final class Api implements Handler {
+    private static final String STATE_HEADER = "Tideline-State";
+    private static final String WAIT = "wait_for&timeout";
+
+    private final Node node;
+    private final Supplier<Tokens> tokens;
+    private final Metrics metrics;
+    private final Reads reads;
+    private final List<Route> routes;
+
+    public Api(Node node, Runs runs, Supplier<Tokens> tokens, Metrics metrics) {
+        this.node = node;
+        this.tokens = tokens;
+        this.metrics = metrics;
+        this.reads = new Reads(node);
+        var writes = new Writes(node, metrics.latencies());
+        var changes = new Changes(node, runs);
+        var reports = new Reports(node, metrics);
+        routes = List.of(
+                Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
+                Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
+                Route.of("PATCH /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PATCH, call)),
+                Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
+                Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
+                Route.of("GET /v1/records/*?prefix&after&limit&" + WAIT, READ, reads::scan),
+                Route.of("GET /v1/export?" + WAIT, READ, reads::export),
+                Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, reads::conflicts),
+                Route.of("GET /v1/collections?" + WAIT, READ, reads::collections),
+                Route.of("GET /v1/digest?" + WAIT, READ, reads::digest),
+                Route.of("GET /v1/changes?collection&from&" + WAIT, READ, afterWaiting(changes::follow)),
+                Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(_ -> reports.clocks())),
+                Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(_ -> reports.status())),
+                Route.of("GET /metrics", READ, _ -> reports.prometheus()),
+                Route.of("GET /health", PUBLIC, _ -> reports.health()),
+                Route.of("GET /openapi.json", PUBLIC, _ -> Pages.openApi()),
+                Route.of("GET /page/*", PUBLIC, Pages::part),
+                Route.of("GET /", PUBLIC, _ -> Pages.index()));
+    }
+
+    @Override
+    public Response handle(Request request) throws IOException {
+        Target target = request.target();
+        Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
+        var call = new Call(request, target);
+        if (route.access() != PUBLIC) {
+            tokens.get().admit(request, route.access());
+            route.requireKnownParameters(call);
+        }
+        Response response = route.action().answer(call);
+        metrics.countAnswer(response.status());
+        return response.headers().contains(STATE_HEADER) ? response : stamp(response, node.state());
+    }
+
+    @Override
+    public Response explain(Problem problem) {
+        metrics.countAnswer(problem.status());
+        return explain(problem, node.state());
+    }
+
+    static Response explain(Problem problem, State state) {
+        Response response = JsonOutput.object(problem.status(), json -> {
+            json.writeStringField("type", "about:blank");
+            json.writeStringField(
+                    "title", HttpResponseStatus.valueOf(problem.status()).reasonPhrase());
+            json.writeNumberField("status", problem.status());
+            json.writeStringField("detail", problem.detail());
+        });
+        problem.headers().forEach(response::header);
+        return stamp(response.header("Content-Type", "application/problem+json"), state);
+    }
+
+    static Response stamp(Response response, State state) {
+        return response.header(STATE_HEADER, state.toString());
+    }
+
+    private Route.Action afterWaiting(Route.Action action) {
+        return call -> {
+            reads.awaitCondition(call);
+            return action.answer(call);
+        };
+    }
+
+    private Route route(String method, List<String> path) {
+        List<String> allowed = new ArrayList<>();
+        for (Route route : routes) {
+            if (route.isAt(path)) {
+                if (route.method().equals(method)) {
+                    return route;
+                }
+                allowed.add(route.method());
+            }
+        }
+        if (!allowed.isEmpty()) {
+            String methods = String.join(", ", allowed);
+            throw new Problem(405, "Use one of " + methods + " here.", Map.of("Allow", methods));
+        }
+        // Not a 404, which would say that the record does not exist.
+        if (path.size() > 4 && path.get(1).equals("records")) {
+            throw Problem.badRequest("The path goes on after the id. Write a '/' in an id as %2F.");
+        }
+        throw new Problem(404, "There is no such call. /openapi.json lists them.");
+    }
+}

@@ -1,0 +1,121 @@
+package tideline.server.api;
+
+import static tideline.server.http.Problem.badRequest;
+import static tideline.server.http.Problem.quote;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.server.http.Problem;
+
+/** Reads a batch: an edit to a line. One bad line refuses them all, by its number. */
+final class BatchParser {
+    static final int MAX_BYTES = 16 << 20;
+    static final String TOO_LARGE = "A batch may have 10,000 lines and 16 MiB at most. Split it.";
+
+    private static final int MAX_LINES = 10_000;
+
+    private BatchParser() {}
+
+    /** @param merge the rule for lines that name none */
+    static List<Edit> parse(byte[] body, Merge merge) {
+        List<Edit> edits = new ArrayList<>();
+        int start = 0;
+        for (int number = 1; start < body.length; number++) {
+            int end = endOfLine(body, start);
+            if (!isBlank(body, start, end)) {
+                if (edits.size() == MAX_LINES) {
+                    throw Problem.tooLarge(TOO_LARGE);
+                }
+                try {
+                    edits.add(BodyParser.parse(body, start, end - start, parser -> new Line(merge).read(parser)));
+                } catch (Problem e) {
+                    throw new Problem(e.status(), "Nothing was saved, because of line " + number + ". " + e.detail());
+                }
+            }
+            start = end + 1;
+        }
+        return edits;
+    }
+
+    private static int endOfLine(byte[] body, int start) {
+        int end = start;
+        while (end < body.length && body[end] != '\n') {
+            end++;
+        }
+        return end;
+    }
+
+    private static boolean isBlank(byte[] body, int start, int end) {
+        for (int i = start; i < end; i++) {
+            if (body[i] != ' ' && body[i] != '\t' && body[i] != '\r') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The members of one line, in whatever order they come. A null one counts as left out. */
+    private static final class Line {
+        private static final List<String> MEMBERS = List.of("op", "collection", "id", "body", "merge", "resolves");
+
+        private @Nullable Op op;
+        private @Nullable String collection;
+        private @Nullable String id;
+        private @Nullable List<Field> body;
+        private Merge merge;
+        private List<Tag> resolves = List.of();
+
+        Line(Merge merge) {
+            this.merge = merge;
+        }
+
+        Edit read(BodyParser parser) throws IOException {
+            boolean[] seen = new boolean[MEMBERS.size()];
+            for (String member = parser.nextMember(); member != null; member = parser.nextMember()) {
+                int index = MEMBERS.indexOf(member);
+                if (index < 0 || seen[index]) {
+                    throw badRequest(
+                            "Leave out " + quote(member) + ": a line has each of " + MEMBERS + " once at most.");
+                }
+                seen[index] = true;
+                if (!parser.atNull()) {
+                    readMember(member, parser);
+                }
+            }
+            return edit();
+        }
+
+        private void readMember(String member, BodyParser parser) throws IOException {
+            switch (member) {
+                case "op" -> op = Inputs.op(parser.string(member));
+                case "collection" -> collection = parser.string(member);
+                case "id" -> id = parser.string(member);
+                case "body" -> body = parser.fields();
+                case "merge" -> merge = Inputs.merge(parser.string(member));
+                default -> resolves = parser.tags(member);
+            }
+        }
+
+        private Edit edit() {
+            if (op == null || collection == null || id == null) {
+                throw badRequest("Give every line an 'op', a 'collection' and an 'id'.");
+            }
+            if (op != Op.DELETE && body == null) {
+                throw badRequest("Give a put or a patch a 'body'.");
+            }
+            List<Field> fields = Objects.requireNonNullElse(body, List.of());
+            if (op == Op.DELETE && !fields.isEmpty()) {
+                throw badRequest("A delete has no 'body'. To remove some fields, patch them to null.");
+            }
+            return new Edit(op, merge, Inputs.key(collection, id), BodyParser.forOp(op, fields), resolves);
+        }
+    }
+}

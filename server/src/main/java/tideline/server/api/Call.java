@@ -1,0 +1,78 @@
+package tideline.server.api;
+
+import static tideline.server.http.Problem.badRequest;
+import static tideline.server.http.Problem.quote;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.server.Units;
+import tideline.server.http.Request;
+import tideline.server.http.Target;
+
+/** A request that has found its route, with its parameters. One that is given empty counts as left out. */
+record Call(Request request, Target target) {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 10_000;
+
+    @Nullable
+    String parameter(String name) {
+        String value = target.query().get(name);
+        return value == null || value.isEmpty() ? null : value;
+    }
+
+    String text(String name) {
+        return Objects.requireNonNullElse(parameter(name), "");
+    }
+
+    /** For routes under /v1/records. */
+    String collectionInPath() {
+        return Inputs.collection(target.path().get(2));
+    }
+
+    /** For routes under /v1/records/{collection}. */
+    Key key() {
+        return Inputs.key(target.path().get(2), target.path().get(3));
+    }
+
+    @Nullable
+    String collectionFilter() {
+        String name = parameter("collection");
+        return name == null ? null : Inputs.collection(name);
+    }
+
+    List<Tag> resolves() {
+        String tags = parameter("resolves");
+        return tags == null
+                ? List.of()
+                : Arrays.stream(tags.split(",", -1)).map(Inputs::tag).toList();
+    }
+
+    int limit() {
+        String text = parameter("limit");
+        if (text == null) {
+            return DEFAULT_LIMIT;
+        }
+        int limit = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
+        if (limit < 1 || limit > MAX_LIMIT) {
+            throw badRequest("The limit must be a whole number from 1 to 10000, not " + quote(text) + ".");
+        }
+        return limit;
+    }
+
+    Duration timeout() {
+        String text = parameter("timeout");
+        try {
+            Duration timeout = text == null ? DEFAULT_TIMEOUT : Units.duration(text);
+            return timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT;
+        } catch (IllegalArgumentException e) {
+            throw badRequest("The timeout is " + e.getMessage() + ".");
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package tideline.server.api;
+
+import java.util.HexFormat;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.log.Extent;
+import tideline.server.http.Problem;
+import tideline.server.http.Response;
+
+/** The change feed's call, and what its subscribers share. Each of them is a {@link Feed}. */
+final class Changes {
+    private static final int MAX_FEEDS = 256;
+    private static final int MAX_LARGE_BLOCKS_DECODED = 8;
+
+    /**
+     * A place in the feed, given out as each event's id.
+     *
+     * @param run see {@link Runs}
+     * @param position how many writes of this log came before it
+     * @param installed how many writes had by then come in snapshots, which the log does not show
+     */
+    record Cursor(long run, long position, long installed) {
+        private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})-(-?[0-9]{1,18})");
+
+        static Cursor parse(String text) {
+            Matcher parts = FORM.matcher(text);
+            if (!parts.matches()) {
+                throw Problem.badRequest("Cannot resume: Last-Event-ID is not the id of an event. Leave it out.");
+            }
+            return new Cursor(
+                    HexFormat.fromHexDigitsToLong(parts.group(1)),
+                    Long.parseLong(parts.group(2)),
+                    Long.parseLong(parts.group(3)));
+        }
+
+        Cursor at(long newPosition) {
+            return new Cursor(run, newPosition, installed);
+        }
+
+        @Override
+        public String toString() {
+            return HexFormat.of().toHexDigits(run) + "-" + position + "-" + installed;
+        }
+    }
+
+    private final Node node;
+    private final Runs runs;
+    private final Semaphore feeds = new Semaphore(MAX_FEEDS);
+    private final Semaphore largeBlocks = new Semaphore(MAX_LARGE_BLOCKS_DECODED, true);
+    private ClockMap countedAtOldest = ClockMap.EMPTY;
+    private long installed;
+
+    Changes(Node node, Runs runs) {
+        this.node = node;
+        this.runs = runs;
+    }
+
+    Response follow(Call call) {
+        String collection = call.collectionFilter();
+        Cursor start = start(call);
+        return Response.of(200, "text/event-stream", out -> {
+                    if (!feeds.tryAcquire()) {
+                        throw Problem.unavailable("This replica serves " + MAX_FEEDS + " feeds at once. Try later.");
+                    }
+                    try {
+                        new Feed(node, this, call.request(), collection, out).follow(start);
+                    } finally {
+                        feeds.release();
+                    }
+                })
+                .header("Cache-Control", "no-store");
+    }
+
+    Runs runs() {
+        return runs;
+    }
+
+    /** A decoded block stays in memory for as long as its subscriber takes to read it. */
+    Semaphore largeBlocks() {
+        return largeBlocks;
+    }
+
+    /** The cursor at the end of this extent. */
+    synchronized Cursor endOf(Extent extent) {
+        // The count walks the whole lineage, but can only change when the oldest map does.
+        if (!extent.oldest().equals(countedAtOldest)) {
+            long held = new Coverage(node.storage().lineage(), ClockMap.EMPTY).countMissing(extent.newest());
+            installed = held - extent.end();
+            countedAtOldest = extent.oldest();
+        }
+        return new Cursor(runs.current(), extent.end(), installed);
+    }
+
+    /** Null to start from now. */
+    private @Nullable Cursor start(Call call) {
+        String lastEventId = call.request().header("Last-Event-ID");
+        if (lastEventId != null && !lastEventId.isEmpty()) {
+            return Cursor.parse(lastEventId);
+        }
+        Extent extent = node.storage().log().extent();
+        return switch (call.text("from")) {
+            case "", "now" -> null;
+            case "oldest" -> endOf(extent).at(Math.max(extent.start(), extent.raisedAt()));
+            default -> throw Problem.badRequest("A feed starts from=now or from=oldest, or resumes by Last-Event-ID.");
+        };
+    }
+}

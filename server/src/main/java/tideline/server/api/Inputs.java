@@ -1,0 +1,70 @@
+package tideline.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tideline.server.http.Problem.badRequest;
+import static tideline.server.http.Problem.quote;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+
+/** Turns a client's words into checked values, or into a 400 that says what would have been right. */
+final class Inputs {
+    private Inputs() {}
+
+    static Key key(String collection, String id) {
+        requireUnicode(id);
+        if (id.isEmpty() || id.getBytes(UTF_8).length > Key.MAX_ID_BYTES) {
+            throw badRequest("An id must be 1 to 256 bytes of UTF-8, and " + quote(id) + " is not.");
+        }
+        return new Key(collection(collection), id);
+    }
+
+    static String collection(String name) {
+        if (!Key.isCollection(name)) {
+            throw badRequest("A collection's name must match [a-z][a-z0-9_-]{0,63}, and " + quote(name) + " does not.");
+        }
+        return name;
+    }
+
+    static Tag tag(String text) {
+        Tag tag = Lineage.parse(text);
+        if (tag == null) {
+            throw badRequest(quote(text) + " is not a tag. Give one as a write returned it: writer:clock:tick.");
+        }
+        return tag;
+    }
+
+    static Merge merge(@Nullable String text) {
+        return switch (text) {
+            case "keep" -> Merge.KEEP;
+            case "latest" -> Merge.LATEST;
+            case null -> Merge.KEEP;
+            default -> throw badRequest("The merge rule must be keep or latest, not " + quote(text) + ".");
+        };
+    }
+
+    static Op op(String text) {
+        return switch (text) {
+            case "put" -> Op.PUT;
+            case "patch" -> Op.PATCH;
+            case "delete" -> Op.DELETE;
+            default -> throw badRequest("The op must be put, patch or delete, not " + quote(text) + ".");
+        };
+    }
+
+    /** JSON can escape half of a surrogate pair, which has no form in UTF-8. */
+    static void requireUnicode(String text) {
+        int at = 0;
+        while (at < text.length()) {
+            int codePoint = text.codePointAt(at);
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                throw badRequest("An id or a field's name holds half of a surrogate pair. Send both halves.");
+            }
+            at += Character.charCount(codePoint);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package tideline.server.api;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.State;
+import tideline.sync.Status;
+
+/** What {@code /metrics} says. Nearly all of it is the replica's status, so the two cannot disagree. */
+public final class Metrics {
+    /** What only the process around the replica knows. */
+    public record Vitals(
+            int httpConnections,
+            long refusedLinks,
+            @Nullable Instant certificateExpiry) {}
+
+    private final Supplier<Vitals> vitals;
+    private final Latencies latencies = new Latencies();
+    private final Map<Integer, LongAdder> answers = new ConcurrentSkipListMap<>();
+
+    public Metrics(Supplier<Vitals> vitals) {
+        this.vitals = vitals;
+    }
+
+    Latencies latencies() {
+        return latencies;
+    }
+
+    void countAnswer(int status) {
+        answers.computeIfAbsent(status, _ -> new LongAdder()).increment();
+    }
+
+    String render(Status status, long usableBytes) {
+        var out = new Exposition();
+        health(status, out);
+        out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
+        traffic(status, out);
+        peers(status, out);
+        latencies.writeTo(out);
+        process(out);
+        return out.toString();
+    }
+
+    private static void health(Status status, Exposition out) {
+        out.family("state", "gauge", "1 for the state that the replica is in.");
+        for (State state : State.values()) {
+            out.sample("state", "state", state.toString(), status.state() == state ? 1 : 0);
+        }
+        if (status.currentAsOfMillis() != null) {
+            out.gauge("current_as_of_seconds", "When it was last current.", status.currentAsOfMillis() / 1000);
+        }
+        out.gauge("depot_cut_off", "1 if this train's depot reaches no other.", status.depotCutOff() ? 1 : 0);
+        out.gauge("unsent_writes", "Writes made here that no peer has confirmed.", status.unsentWrites());
+        out.gauge("clock_map_entries", "Entries in the newest map.", status.clockMapEntries());
+        out.gauge("stamps_ahead_seconds", "How far stamps lead this wall clock.", status.stampsAheadMillis() / 1e3);
+        out.gauge("disk_full", "1 while writes are refused for lack of room.", status.diskFull() ? 1 : 0);
+        Status.LogSize log = status.log();
+        out.gauge("log_writes", "Writes in the log.", log.writes());
+        out.gauge("log_bytes", "Size of the log.", log.bytes());
+        out.gauge("log_oldest_age_seconds", "How far back the log goes.", log.oldestAgeSeconds());
+        out.gauge("log_leases", "Catch-ups that are holding the log.", log.leases());
+    }
+
+    private static void traffic(Status status, Exposition out) {
+        Status.Received received = status.received();
+        out.counter("received_deltas_total", "Deltas begun.", received.deltas());
+        out.counter("received_snapshots_total", "Snapshots installed.", received.snapshots());
+        out.counter("received_writes_total", "Writes newly logged from peers.", received.writes());
+        out.counter("received_duplicates_total", "Writes that came though already held.", received.duplicates());
+        out.counter("received_bytes_total", "Bytes read from links.", received.bytes());
+        Status.Sent sent = status.sent();
+        out.counter("sent_deltas_total", "Deltas begun for peers.", sent.deltas());
+        out.counter("sent_snapshots_total", "Snapshots begun for peers.", sent.snapshots());
+        out.counter("sent_writes_total", "Writes sent to peers.", sent.writes());
+        out.counter("sent_bytes_total", "Bytes sent to peers.", sent.bytes());
+        out.counter("broken_leases_total", "Catch-ups cut short to make room.", sent.brokenLeases());
+    }
+
+    private static void peers(Status status, Exposition out) {
+        // For a moment a peer can have two links, and a series must not come twice.
+        Map<String, Status.Link> links = new TreeMap<>();
+        status.links().stream()
+                .sorted(Comparator.comparing(Status.Link::up))
+                .forEach(link -> links.put(link.peer(), link));
+        byPeer(out, "link_up", "1 if the link is up.", links, link -> link.up() ? 1 : 0);
+        byPeer(out, "link_missing_writes", "Writes that the peer has for us.", links, Status.Link::missingWrites);
+        byPeer(out, "link_peer_missing_writes", "Writes that it lacks.", links, Status.Link::peerMissingWrites);
+        List<Status.Absent> absent = status.absent();
+        out.family("absent_seconds_until_snapshot", "gauge", "Until an absent peer falls off the log.");
+        absent.forEach(
+                peer -> out.sample("absent_seconds_until_snapshot", "peer", peer.peer(), peer.secondsUntilSnapshot()));
+    }
+
+    private static void byPeer(
+            Exposition out,
+            String name,
+            String help,
+            Map<String, Status.Link> links,
+            ToLongFunction<Status.Link> value) {
+        out.family(name, "gauge", help);
+        links.forEach((peer, link) -> out.sample(name, "peer", peer, value.applyAsLong(link)));
+    }
+
+    private void process(Exposition out) {
+        Vitals now = vitals.get();
+        out.family("http_responses_total", "counter", "Answers to clients, by status code.");
+        answers.forEach((code, count) -> out.sample("http_responses_total", "code", code.toString(), count.sum()));
+        out.gauge("http_connections", "Clients' open connections.", now.httpConnections());
+        out.counter("refused_links_total", "Links that failed before their first frame.", now.refusedLinks());
+        if (now.certificateExpiry() instanceof Instant expiry) {
+            out.gauge("certificate_expiry_seconds", "When this replica's certificate ends.", expiry.getEpochSecond());
+        }
+        Runtime runtime = Runtime.getRuntime();
+        out.gauge("heap_used_bytes", "Java heap in use.", runtime.totalMemory() - runtime.freeMemory());
+        ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .ifPresent(cpu -> out.counter("cpu_seconds_total", "Processor time used.", cpu.toMillis() / 1e3));
+    }
+}

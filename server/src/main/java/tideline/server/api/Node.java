@@ -1,0 +1,126 @@
+package tideline.server.api;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.server.http.Request;
+import tideline.server.net.ThreadedLoop;
+import tideline.sync.Replica;
+import tideline.sync.State;
+import tideline.sync.Status;
+import tideline.sync.Storage;
+import tideline.sync.WriteOutcome;
+
+/** The replica as a request's thread sees it: each call crosses to the loop, and blocks until there is an answer. */
+public final class Node {
+    private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final Replica replica;
+    private final ThreadedLoop loop;
+    private final Storage storage;
+    private volatile boolean stopping;
+
+    public Node(Replica replica, ThreadedLoop loop, Storage storage) {
+        this.replica = replica;
+        this.loop = loop;
+        this.storage = storage;
+    }
+
+    /** Cuts short every wait and feed, so that a shutdown need not sit them out. Writes still finish. */
+    public void beginShutdown() {
+        stopping = true;
+    }
+
+    boolean isStopping() {
+        return stopping;
+    }
+
+    Storage storage() {
+        return storage;
+    }
+
+    State state() {
+        return replica.state();
+    }
+
+    Status status() throws IOException {
+        var status = new CompletableFuture<Status>();
+        loop.execute(() -> status.complete(replica.status()));
+        return await(status);
+    }
+
+    /** Waits for as long as it takes: under overload a write is late, never refused. */
+    WriteOutcome write(List<Edit> edits) throws IOException {
+        var outcome = new CompletableFuture<WriteOutcome>();
+        loop.execute(() -> replica.write(edits, outcome::complete));
+        return await(outcome);
+    }
+
+    boolean awaitReadable(Tag tag, Duration timeout, Request request) throws IOException {
+        return storage.store().applied().headTick(tag.clock()) >= tag.tick()
+                || awaitCondition(then -> replica.whenReadable(tag, then), timeout, request);
+    }
+
+    boolean awaitCurrent(Duration timeout, Request request) throws IOException {
+        return state() == State.CURRENT || awaitCondition(replica::whenCurrent, timeout, request);
+    }
+
+    boolean awaitOnPeer(Tag tag, Duration timeout, Request request) throws IOException {
+        return awaitCondition(then -> replica.whenOnPeer(tag, then), timeout, request);
+    }
+
+    /** @param watch is given what to run once the condition holds, and returns what cancels that */
+    private boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, Request request)
+            throws IOException {
+        var met = new CompletableFuture<Boolean>();
+        var cancel = new CompletableFuture<Runnable>();
+        loop.execute(() -> cancel.complete(watch.apply(() -> met.complete(true))));
+        long deadline = System.nanoTime() + timeout.toNanos();
+        for (long left = timeout.toNanos(); left > 0; left = deadline - System.nanoTime()) {
+            if (poll(met, Math.min(left, RECHECK_NANOS)) != null) {
+                return true;
+            }
+            if (stopping || request.clientHasGone()) {
+                break;
+            }
+        }
+        // The loop has the last word, so even the shortest wait sees a condition that already holds.
+        loop.execute(() -> {
+            cancel.join().run();
+            met.complete(false);
+        });
+        return await(met);
+    }
+
+    private <T> T await(CompletableFuture<T> future) throws IOException {
+        while (true) {
+            T result = poll(future, RECHECK_NANOS);
+            if (result != null) {
+                return result;
+            }
+            if (loop.isHalted()) {
+                // A write may or may not be in the log by now. Only hanging up says so truthfully.
+                throw new IOException("the replica has stopped");
+            }
+        }
+    }
+
+    private static <T> @Nullable T poll(CompletableFuture<T> future, long nanos) {
+        try {
+            return future.get(nanos, TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            return null;
+        } catch (InterruptedException | ExecutionException e) {
+            throw new CompletionException(e);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package tideline.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.record.Key;
+import tideline.record.Merged;
+import tideline.server.http.Problem;
+import tideline.server.http.Response;
+import tideline.store.Store;
+import tideline.store.View;
+import tideline.sync.State;
+
+/** The calls that read records. Each reads one view of the store, and holds no more than a record at a time. */
+final class Reads {
+    /** There is no index of conflicts. A page that has looked at so many records ends, and says where to go on. */
+    private static final int MAX_EXAMINED_FOR_CONFLICTS = 1_000_000;
+
+    private static final int RECORDS_BETWEEN_PAUSES = 256;
+
+    /** U+10FFFF is the last character in byte order, so no legal id comes after this. */
+    private static final String AFTER_EVERY_ID =
+            Character.toString(Character.MAX_CODE_POINT).repeat(Key.MAX_ID_BYTES / 4);
+
+    private final Node node;
+    private final Store store;
+    private final Lineage lineage;
+
+    Reads(Node node) {
+        this.node = node;
+        this.store = node.storage().store();
+        this.lineage = node.storage().lineage();
+    }
+
+    Response get(Call call) throws IOException {
+        Key key = call.key();
+        State state = awaitCondition(call);
+        Merged record;
+        try (View view = store.view()) {
+            record = view.get(key);
+        }
+        if (record == null) {
+            return Api.explain(missing(state), state);
+        }
+        return Api.stamp(JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record)), state);
+    }
+
+    Response scan(Call call) throws IOException {
+        String collection = call.collectionInPath();
+        int limit = call.limit();
+        return object(call, (view, json) -> {
+            Iterator<Merged> records = view.scan(collection, call.text("prefix"), call.text("after"));
+            String last = null;
+            json.writeArrayFieldStart("records");
+            for (int count = 0; count < limit && records.hasNext(); count++) {
+                Merged record = records.next();
+                new RecordWriter(json, lineage).write(record);
+                last = record.key().id();
+            }
+            json.writeEndArray();
+            json.writeStringField("next", records.hasNext() ? last : null);
+        });
+    }
+
+    Response export(Call call) throws IOException {
+        State state = awaitCondition(call);
+        Response response = JsonOutput.answer(200, "application/x-ndjson", json -> {
+            try (View view = store.view()) {
+                writeExport(view, json, call);
+            }
+        });
+        return Api.stamp(response, state);
+    }
+
+    /** The SHA-256 of the export, so that anybody can check it. */
+    Response digest(Call call) throws IOException {
+        return object(call, (view, json) -> {
+            MessageDigest digest = Tokens.sha256();
+            long[] count = {0};
+            JsonOutput.write(
+                    new DigestOutputStream(OutputStream.nullOutputStream(), digest),
+                    export -> count[0] = writeExport(view, export, call));
+            json.writeStringField("digest", HexFormat.of().formatHex(digest.digest()));
+            json.writeNumberField("records", count[0]);
+        });
+    }
+
+    Response conflicts(Call call) throws IOException {
+        String collection = call.collectionFilter();
+        Key after = conflictsAfter(call, collection);
+        int limit = call.limit();
+        return object(call, (view, json) -> {
+            Iterator<Merged> records =
+                    collection == null ? view.all(after) : view.scan(collection, "", after == null ? "" : after.id());
+            Key last = null;
+            int found = 0;
+            json.writeArrayFieldStart("records");
+            for (int seen = 1; found < limit && seen <= MAX_EXAMINED_FOR_CONFLICTS && records.hasNext(); seen++) {
+                Merged record = records.next();
+                if (!record.conflicts().isEmpty()) {
+                    new RecordWriter(json, lineage).writeWithCollection(record);
+                    found++;
+                }
+                last = record.key();
+                pauseNowAndThen(seen, call);
+            }
+            json.writeEndArray();
+            json.writeStringField(
+                    "next", last != null && records.hasNext() ? last.collection() + "/" + last.id() : null);
+        });
+    }
+
+    Response collections(Call call) throws IOException {
+        return object(call, (view, json) -> {
+            json.writeArrayFieldStart("collections");
+            for (Iterator<Merged> rest = view.all(null); rest.hasNext(); ) {
+                String collection = rest.next().key().collection();
+                json.writeString(collection);
+                rest = view.all(new Key(collection, AFTER_EVERY_ID));
+            }
+            json.writeEndArray();
+        });
+    }
+
+    /**
+     * Waits for what the call asks, and returns the state. It is taken before the view: taken after, it could say
+     * {@code current} of data that was read while still catching up.
+     */
+    State awaitCondition(Call call) throws IOException {
+        String condition = call.parameter("wait_for");
+        Duration timeout = call.timeout();
+        if (condition == null) {
+            return node.state();
+        }
+        if (condition.equals("current")) {
+            if (!node.awaitCurrent(timeout, call.request())) {
+                throw Problem.unavailable("This replica is not current yet. Wait longer, or read without wait_for.");
+            }
+            return State.CURRENT;
+        }
+        if (!node.awaitReadable(Inputs.tag(condition), timeout, call.request())) {
+            throw Problem.unavailable("That write has not reached this replica yet. Wait longer, or ask its writer.");
+        }
+        return node.state();
+    }
+
+    private interface Reading {
+        void write(View view, JsonGenerator json) throws IOException;
+    }
+
+    private Response object(Call call, Reading members) throws IOException {
+        State state = awaitCondition(call);
+        Response response = JsonOutput.object(200, json -> {
+            try (View view = store.view()) {
+                members.write(view, json);
+            }
+        });
+        return Api.stamp(response, state);
+    }
+
+    private long writeExport(View view, JsonGenerator json, Call call) throws IOException {
+        var writer = new RecordWriter(json, lineage);
+        long count = 0;
+        for (Iterator<Merged> records = view.all(null); records.hasNext(); ) {
+            writer.writeWithCollection(records.next());
+            json.writeRaw('\n');
+            pauseNowAndThen(++count, call);
+        }
+        return count;
+    }
+
+    private static void pauseNowAndThen(long recordsRead, Call call) throws IOException {
+        if (recordsRead % RECORDS_BETWEEN_PAUSES == 0) {
+            call.request().giveWay();
+        }
+    }
+
+    private static @Nullable Key conflictsAfter(Call call, @Nullable String collection) {
+        String after = call.parameter("after");
+        if (after == null) {
+            return null;
+        }
+        String[] parts = after.split("/", 2);
+        if (parts.length < 2 || (collection != null && !collection.equals(parts[0]))) {
+            throw Problem.badRequest("Give 'after' as the previous page gave 'next': collection/id.");
+        }
+        return Inputs.key(parts[0], parts[1]);
+    }
+
+    private static Problem missing(State state) {
+        return state == State.RESTORING
+                ? Problem.unavailable("This replica is restoring, so it cannot tell whether the record exists."
+                        + " Ask again with wait_for=current, or ask another replica.")
+                : new Problem(404, "This replica holds no such record. Add wait_for=TAG if you expect a recent write.");
+    }
+}

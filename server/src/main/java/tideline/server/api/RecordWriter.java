@@ -1,0 +1,81 @@
+package tideline.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import tideline.clock.Lineage;
+import tideline.record.Field;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Write;
+
+/** Records and writes as clients see them. */
+record RecordWriter(JsonGenerator json, Lineage lineage) {
+    /** For answers whose path already names the collection. */
+    void write(Merged record) throws IOException {
+        json.writeStartObject();
+        writeMembers(record);
+        json.writeEndObject();
+    }
+
+    void writeWithCollection(Merged record) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("collection", record.key().collection());
+        writeMembers(record);
+        json.writeEndObject();
+    }
+
+    void writeMembers(Merged record) throws IOException {
+        json.writeStringField("id", record.key().id());
+        writeBody(record.body());
+        json.writeStringField("tag", lineage.format(record.tag()));
+        writeConflicts(record.conflicts());
+    }
+
+    /** In the form of a batch's line, with the tag added. */
+    void writeChange(Write write) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("op", write.op().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("collection", write.key().collection());
+        json.writeStringField("id", write.key().id());
+        if (write.op() != Op.DELETE) {
+            writeBody(write.fields());
+        }
+        json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("tag", lineage.format(write.tag()));
+        json.writeEndObject();
+    }
+
+    private void writeBody(List<Field> fields) throws IOException {
+        json.writeObjectFieldStart("body");
+        for (Field field : fields) {
+            writeAsWritten(field.name(), field);
+        }
+        json.writeEndObject();
+    }
+
+    private void writeConflicts(List<Merged.Conflict> conflicts) throws IOException {
+        json.writeObjectFieldStart("conflicts");
+        int at = 0;
+        while (at < conflicts.size()) {
+            String name = conflicts.get(at).field().name();
+            json.writeArrayFieldStart(name);
+            for (; at < conflicts.size() && conflicts.get(at).field().name().equals(name); at++) {
+                json.writeStartObject();
+                writeAsWritten("value", conflicts.get(at).field());
+                json.writeStringField("tag", lineage.format(conflicts.get(at).tag()));
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        }
+        json.writeEndObject();
+    }
+
+    private void writeAsWritten(String name, Field field) throws IOException {
+        json.writeFieldName(name);
+        json.writeRawValue(field.json() == null ? "null" : new String(field.json(), UTF_8));
+    }
+}

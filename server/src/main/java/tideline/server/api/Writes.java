@@ -1,0 +1,95 @@
+package tideline.server.api;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.server.http.Problem;
+import tideline.server.http.Response;
+import tideline.sync.WriteOutcome;
+
+/** The calls that change records. Each checks all of its input before it saves any. */
+final class Writes {
+    private final Node node;
+    private final Lineage lineage;
+    private final Latencies latencies;
+
+    Writes(Node node, Latencies latencies) {
+        this.node = node;
+        this.lineage = node.storage().lineage();
+        this.latencies = latencies;
+    }
+
+    Response one(Op op, Call call) throws IOException {
+        Key key = call.key();
+        Merge merge = Inputs.merge(call.parameter("merge"));
+        List<Tag> resolves = call.resolves();
+        Duration peerTimeout = peerTimeout(call);
+        List<Field> fields = op == Op.DELETE ? List.of() : BodyParser.forOp(op, fields(call));
+        Tag tag = save(List.of(new Edit(op, merge, key, fields, resolves))).getFirst();
+        return JsonOutput.object(
+                statusAfterWaiting(tag, peerTimeout, call), json -> json.writeStringField("tag", lineage.format(tag)));
+    }
+
+    Response batch(Call call) throws IOException {
+        Merge merge = Inputs.merge(call.parameter("merge"));
+        Duration peerTimeout = peerTimeout(call);
+        List<Tag> tags =
+                save(BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge));
+        int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
+        return JsonOutput.object(status, json -> {
+            json.writeArrayFieldStart("tags");
+            for (Tag tag : tags) {
+                json.writeString(lineage.format(tag));
+            }
+            json.writeEndArray();
+        });
+    }
+
+    private static List<Field> fields(Call call) throws IOException {
+        byte[] body = call.request().body(BodyParser.MAX_BODY_BYTES, BodyParser.BODY_TOO_LARGE);
+        return BodyParser.parse(body, 0, body.length, BodyParser::fields);
+    }
+
+    private List<Tag> save(List<Edit> edits) throws IOException {
+        if (edits.isEmpty()) {
+            return List.of();
+        }
+        long start = System.nanoTime();
+        return switch (node.write(edits)) {
+            case WriteOutcome.Saved(var tags) -> {
+                latencies.record(System.nanoTime() - start, tags.size());
+                yield tags;
+            }
+            case WriteOutcome.DiskFull() ->
+                throw new Problem(507, "The disk is full, and nothing was saved. Free some space, and send it again.");
+        };
+    }
+
+    /** How long to wait for a peer, or null for not at all. */
+    private static @Nullable Duration peerTimeout(Call call) {
+        String condition = call.parameter("wait_for");
+        Duration timeout = call.timeout();
+        if (condition != null && !condition.equals("peer")) {
+            throw Problem.badRequest("A write can only wait_for=peer, not for " + Problem.quote(condition) + ".");
+        }
+        return condition == null ? null : timeout;
+    }
+
+    /** The write is saved whether or not a peer has it in time, so that is no error. */
+    private int statusAfterWaiting(Tag tag, @Nullable Duration peerTimeout, Call call) throws IOException {
+        if (peerTimeout == null) {
+            return 200;
+        }
+        // In a tunnel this takes the whole time-out, and other writes must not wait for the memory meanwhile.
+        call.request().releaseBody();
+        return node.awaitOnPeer(tag, peerTimeout, call.request()) ? 200 : 202;
+    }
+}

@@ -1,0 +1,158 @@
+package tideline.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static tideline.server.TestServer.eventually;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.server.Config.Security;
+import tideline.server.certs.Authority;
+import tideline.sync.Role;
+
+class SecurityTest {
+    private static final String RECORD = "/v1/records/c/1";
+    private static final String CONFIRMED = RECORD + "?wait_for=peer&timeout=60s";
+
+    @TempDir
+    Path dir;
+
+    private Authority fleet;
+
+    @BeforeEach
+    void makeAuthority() throws Exception {
+        fleet = Authority.create(dir.resolve("fleet"), "fleet");
+    }
+
+    @Test
+    void onlyTheFleetsOwnCertificatesOpenALink() throws Exception {
+        Path forged = issue(Authority.create(dir.resolve("forgers"), "fleet"), "train-2");
+        // The forger is happy to trust the real fleet, so it is the depot that has to refuse.
+        for (String file : List.of("ca.pem", "revoked.pem")) {
+            Files.copy(dir.resolve("fleet").resolve(file), forged.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+        }
+        try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
+                var train = start("train-1", Role.TRAIN, issue(fleet, "train-1"), depot.listenAddress())) {
+            train.put(CONFIRMED, "{}").expect(200);
+            try (var forger = start("train-2", Role.TRAIN, forged, depot.listenAddress())) {
+                assertKeptOut(forger, depot);
+            }
+            try (var plain = TestServer.train(dir, "train-3", depot.listenAddress())) {
+                assertKeptOut(plain, depot);
+            }
+        }
+    }
+
+    @Test
+    void aRevokedTrainIsCutOffAndComesBackWithANewKeyAndNobodyRestarts() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
+                var train = start("train-1", Role.TRAIN, issue(fleet, "train-1"), depot.listenAddress())) {
+            train.put(CONFIRMED, "{}").expect(200);
+
+            fleet.revoke(List.of("train-1"));
+            eventually(
+                    "the link drops",
+                    () -> !train.get("/v1/status").json().at("/links/0/up").asBoolean());
+            assertKeptOut(train, depot);
+
+            issue(fleet, "train-1");
+            train.put(CONFIRMED, "{}").expect(200);
+        }
+    }
+
+    @Test
+    void eachTokenOpensItsOwnDoorsUntilItIsTakenOutOfTheFile() throws Exception {
+        Path tokens = Files.writeString(dir.resolve("tokens"), """
+                # who may do what
+                read  the-readers-secret
+                write the-writers-secret
+                admin the-admins-secret
+                """);
+        try (var depot = new TestServer(
+                TestServer.config(dir, "depot-1", Role.DEPOT, new Security(null, false, tokens, false)))) {
+            for (String path : List.of(RECORD, "/v1/export", "/v1/changes", "/v1/status", "/v1/digest", "/metrics")) {
+                assertEquals("current", depot.get(path).expect(401).header("Tideline-State"));
+            }
+            depot.get("/health").expect(200);
+            assertEquals(401, statusOf(depot, "GET", "somebodys-wild-guess"));
+            assertEquals(403, statusOf(depot, "PUT", "the-readers-secret"));
+            assertEquals(404, statusOf(depot, "GET", "the-readers-secret"));
+            assertEquals(200, statusOf(depot, "PUT", "the-writers-secret"));
+            assertEquals(200, statusOf(depot, "DELETE", "the-admins-secret"));
+
+            Files.writeString(tokens, "admin the-admins-secret\n");
+            eventually("the token is dropped", () -> statusOf(depot, "PUT", "the-writers-secret") == 401);
+        }
+    }
+
+    @Test
+    void clientsCanBeServedByTlsAlone() throws Exception {
+        var security = new Security(issue(fleet, "depot-1"), true, null, false);
+        try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security));
+                var https =
+                        HttpClient.newBuilder().sslContext(trustingTheFleet()).build()) {
+            var request = HttpRequest.newBuilder(URI.create("https://" + depot.httpAddress() + "/v1/status"));
+            assertEquals(
+                    200, https.send(request.build(), BodyHandlers.ofString()).statusCode());
+            assertThrows(IOException.class, () -> depot.get("/v1/status"));
+        }
+    }
+
+    /** Watches it try twice, with a new write on each side. */
+    private static void assertKeptOut(TestServer outsider, TestServer depot) throws Exception {
+        String theirs = outsider.put("/v1/records/c/theirs", "{}").tag();
+        String ours = depot.put("/v1/records/c/ours", "{}").tag();
+        long before = refusals(depot);
+        eventually("it is refused", () -> refusals(depot) >= before + 2);
+        assertFalse(depot.get("/v1/export").text().contains(theirs));
+        assertFalse(outsider.get("/v1/export").text().contains(ours));
+    }
+
+    private static long refusals(TestServer depot) throws Exception {
+        return Long.parseLong(
+                depot.get("/metrics").text().replaceAll("(?s).*\ntideline_refused_links_total ([0-9]+).*", "$1"));
+    }
+
+    private static int statusOf(TestServer depot, String method, String token) throws Exception {
+        return depot.call(method, RECORD, "{}", "Authorization", "Bearer " + token)
+                .status();
+    }
+
+    private static Path issue(Authority authority, String name) throws Exception {
+        return authority.issue(name, List.of(), Duration.ofDays(1));
+    }
+
+    private TestServer start(String name, Role role, Path tls, String... peers) throws Exception {
+        return new TestServer(TestServer.config(dir, name, role, new Security(tls, false, null, false), peers));
+    }
+
+    private SSLContext trustingTheFleet() throws Exception {
+        var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        try (var pem = Files.newInputStream(dir.resolve("fleet/ca.pem"))) {
+            trusted.setCertificateEntry(
+                    "fleet", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        var managers = TrustManagerFactory.getInstance("PKIX");
+        managers.init(trusted);
+        var context = SSLContext.getInstance("TLS");
+        context.init(null, managers.getTrustManagers(), null);
+        return context;
+    }
+}

@@ -1,0 +1,83 @@
+package tideline.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.server.net.Address;
+
+class TwoReplicasTest {
+    private static final String NOBODY = "127.0.0.1:1";
+    private static final String DEFECT = "/v1/records/defects/D1";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aRestoringReplicaNeverSaysThatARecordDoesNotExist() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            assertEquals("restoring", train.get(DEFECT).expect(503).header("Tideline-State"));
+            String tag = train.put(DEFECT, "{}").tag();
+            assertEquals(tag, train.get(DEFECT).tag());
+            train.get(DEFECT + "?wait_for=current&timeout=20ms").expect(503);
+        }
+    }
+
+    @Test
+    void editsMadeInATunnelConflictAndAreResolved() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            String atDepot = depot.put(DEFECT, "{\"status\":\"open\"}").tag();
+            String onTrain;
+            try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+                onTrain = train.put(DEFECT, "{\"status\":\"fixed\"}").tag();
+            }
+            try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+                JsonNode record = train.get(DEFECT + "?wait_for=current&timeout=60s")
+                        .expect(200)
+                        .json();
+                String loser = record.at("/conflicts/status/0/tag").asText();
+                assertEquals(Set.of(atDepot, onTrain), Set.of(record.get("tag").asText(), loser));
+                JsonNode listed = depot.get("/v1/conflicts?timeout=60s&wait_for=" + onTrain)
+                        .json();
+                assertEquals(record.get("conflicts"), listed.at("/records/0/conflicts"));
+
+                train.call("PATCH", DEFECT + "?wait_for=peer&timeout=60s&resolves=" + loser, "{\"status\":\"closed\"}")
+                        .expect(200);
+                String last = train.get(DEFECT).tag();
+                assertTrue(depot.get("/v1/conflicts?timeout=60s&wait_for=" + last)
+                        .json()
+                        .get("records")
+                        .isEmpty());
+                assertEquals(
+                        depot.get("/v1/digest").text(), train.get("/v1/digest").text());
+            }
+        }
+    }
+
+    @Test
+    void noiseOnThePeerPortCostsThatConnectionOnly() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1");
+                var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+            Address address = Address.parse(depot.listenAddress());
+            var random = new Random(1);
+            for (int i = 0; i < 100; i++) {
+                byte[] noise = new byte[5_000];
+                random.nextBytes(noise);
+                try (var stranger = new Socket(address.host(), address.port())) {
+                    stranger.getOutputStream().write(noise);
+                    stranger.getInputStream().readAllBytes();
+                } catch (SocketException _) {
+                    // A reset is as good as a close.
+                }
+            }
+            train.put(DEFECT + "?wait_for=peer&timeout=60s", "{}").expect(200);
+        }
+    }
+}
