@@ -22,6 +22,7 @@ import tideline.cli.data.ScanCommand;
 import tideline.cli.data.StatusCommand;
 import tideline.cli.data.WriteCommand;
 import tideline.cli.serve.CertsCommand;
+import tideline.cli.serve.ServeCommand;
 import tideline.server.StartupException;
 import tideline.server.Units;
 
@@ -30,6 +31,7 @@ import tideline.server.Units;
         name = "tideline",
         description = "A replicated database whose copies keep taking writes while they are cut off.",
         subcommands = {
+            ServeCommand.class,
             CertsCommand.class,
             StatusCommand.class,
             GetCommand.class,

@@ -1,0 +1,154 @@
+package tideline.cli.serve;
+
+import java.nio.file.Path;
+import java.security.Security;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tideline.server.Config;
+import tideline.server.Names;
+import tideline.server.Server;
+import tideline.server.StartupException;
+import tideline.server.Units;
+import tideline.server.net.Address;
+import tideline.sync.Role;
+import tideline.sync.Settings;
+
+/** {@code tideline serve}. */
+@Command(
+        name = "serve",
+        description = "Runs a replica, until it is sent SIGTERM.",
+        preprocessor = Fallbacks.class,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        footer = "%nA flag that is left out is taken from its variable, such as TIDELINE_LOG_RETENTION, and failing"
+                + " that from the config file. With neither --tls nor --insecure, only loopback addresses are used.")
+@SuppressWarnings("NullAway.Init") // picocli fills in the required options
+public final class ServeCommand implements Callable<Integer> {
+    private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
+
+    @Spec
+    CommandSpec command;
+
+    @Option(names = "--name", required = true, paramLabel = "NAME", description = "Its name, unique in the fleet.")
+    String name;
+
+    @Option(names = "--role", required = true, paramLabel = "ROLE", description = "depot or train.")
+    Role role;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its folder, made if need be.")
+    Path data;
+
+    @Option(names = "--http", paramLabel = "HOST:PORT", description = "For clients (default: 127.0.0.1:7400).")
+    String http = "127.0.0.1:7400";
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "For peers (a depot's default: 127.0.0.1:7500).")
+    @Nullable
+    String listen;
+
+    @Option(names = "--peer", split = ",", paramLabel = "HOST:PORT", description = "A depot; repeat it, best first.")
+    List<String> peers = new ArrayList<>();
+
+    @Option(names = "--fleet", paramLabel = "NAME", description = "Refuses the replicas of any other fleet.")
+    @Nullable
+    String fleet;
+
+    @Option(names = "--log-retention", paramLabel = "TIME", description = "At least 10s (default: 6h).")
+    String logRetention = "6h";
+
+    @Option(names = "--log-max-size", paramLabel = "SIZE", description = "Where the log is cut anyway (default: 64G).")
+    String logMaxSize = "64G";
+
+    @Option(names = "--tls", paramLabel = "CERT_DIR", description = "Mutual TLS on links; see `tideline certs`.")
+    @Nullable
+    Path tls;
+
+    @Option(names = "--http-tls", description = "Serves clients by HTTPS, with the same certificate.")
+    boolean httpTls;
+
+    @Option(names = "--tokens", paramLabel = "FILE", description = "Lines of: read|write|admin SECRET.")
+    @Nullable
+    Path tokens;
+
+    @Option(names = "--insecure", description = "Goes beyond loopback without TLS or tokens. For rigs and demos.")
+    boolean insecure;
+
+    @Option(names = "--config", paramLabel = "FILE", description = "Lines of: flag = value.")
+    @Nullable
+    Path configFile;
+
+    @Override
+    public Integer call() throws StartupException {
+        Config config = config();
+        // A name that failed to resolve in a tunnel must be tried again the moment the link is back.
+        Security.setProperty("networkaddress.cache.negative.ttl", "0");
+        Server server = Server.start(config);
+        Logger log = LoggerFactory.getLogger(Server.class);
+        Runtime runtime = Runtime.getRuntime();
+        runtime.addShutdownHook(new Thread(() -> {
+            log.info("stopping");
+            server.close();
+            log.info("stopped");
+            // Being asked to stop is no failure, whatever status the JVM gives to a signal.
+            runtime.halt(0);
+        }));
+        Address listening = server.listenAddress();
+        System.out.println("ready name=" + name + " http=" + server.httpAddress()
+                + (listening == null ? "" : " listen=" + listening));
+        log.error("stopping at once; all that was acknowledged is in the log", server.awaitFailure());
+        runtime.halt(1);
+        return 1;
+    }
+
+    Config config() {
+        Duration retention = parse("--log-retention", logRetention, Units::duration);
+        if (retention.compareTo(MIN_RETENTION) < 0) {
+            throw new ParameterException(command.commandLine(), "--log-retention must be at least 10s");
+        }
+        long maxBytes = parse("--log-max-size", logMaxSize, Units::bytes);
+        if (maxBytes == 0) {
+            throw new ParameterException(command.commandLine(), "--log-max-size must be more than 0");
+        }
+        String listenOn = listen == null && role == Role.DEPOT ? "127.0.0.1:7500" : listen;
+        return new Config(
+                settings(),
+                data,
+                parse("--http", http, Address::parse),
+                listenOn == null ? null : parse("--listen", listenOn, Address::parse),
+                retention,
+                maxBytes,
+                new Config.Security(tls, httpTls, tokens, insecure));
+    }
+
+    private Settings settings() {
+        return new Settings(
+                parse("--name", name, text -> Names.require("replica", text)),
+                role,
+                peers.stream()
+                        .map(peer -> parse("--peer", peer, Address::parse).toString())
+                        .distinct()
+                        .toList(),
+                fleet == null ? null : parse("--fleet", fleet, text -> Names.require("fleet", text)));
+    }
+
+    private <T> T parse(String flag, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), flag + " " + text + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package tideline.cli.serve;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+
+class FallbacksTest {
+    private final CommandSpec serve = new CommandLine(new ServeCommand()).getCommandSpec();
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aFlagBeatsAVariableWhichBeatsTheFile() throws Exception {
+        Path file = Files.writeString(dir.resolve("conf"), """
+                # a train
+                name = from-file
+                role = train
+                log-retention = 1h
+                peer = a:1
+                peer = b:2
+                """);
+        var environment =
+                Map.of("TIDELINE_NAME", "from-variable", "TIDELINE_LOG_RETENTION", "2h", "TIDELINE_INSECURE", "1");
+
+        List<String> added =
+                Fallbacks.missingArguments(List.of("--name", "from-flag", "--config=" + file), serve, environment);
+
+        assertEquals(List.of("--role=train", "--peer=a:1,b:2", "--log-retention=2h", "--insecure=true"), added);
+    }
+
+    @Test
+    void aMisspeltSettingIsNotPassedOver() throws Exception {
+        Path file = Files.writeString(dir.resolve("conf"), "log-retension = 1h\n");
+        var environment = Map.of("TIDELINE_CONFIG", file.toString());
+        var refusal =
+                assertThrows(ParameterException.class, () -> Fallbacks.missingArguments(List.of(), serve, environment));
+        assertTrue(refusal.getMessage().contains("log-retension"), refusal.getMessage());
+    }
+}

@@ -1,0 +1,84 @@
+package tideline.cli.serve;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ServeIT {
+    private final List<Process> processes = new ArrayList<>();
+
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void aReplicaOutlivesAKillLeavesNoLitterAndStopsCleanly() throws Exception {
+        Path scratch = Files.createDirectory(dir.resolve("tmp"));
+        Process first = serve(scratch);
+        assertEquals(200, call("PUT", addressOf(first)));
+
+        Process rival = serve(scratch);
+        assertEquals(1, rival.waitFor());
+        String complaint = new String(rival.getErrorStream().readAllBytes(), UTF_8);
+        assertTrue(complaint.matches("tideline: the data folder .* is in use .*\n"), complaint);
+
+        first.destroyForcibly().waitFor();
+        try (var litter = Files.list(scratch)) {
+            assertEquals(List.of(), litter.toList());
+        }
+
+        Process second = serve(scratch);
+        assertEquals(200, call("GET", addressOf(second)));
+        second.toHandle().destroy();
+        assertEquals(0, second.waitFor());
+    }
+
+    private Process serve(Path scratch) throws IOException {
+        Path config =
+                Files.writeString(dir.resolve("conf"), "http = 127.0.0.1:0\nlisten = 127.0.0.1:0\ninsecure = false\n");
+        String launcher = System.getProperty("tideline.home") + "/bin/tideline";
+        var command = new ProcessBuilder(launcher, "serve", "--role", "depot", "--config", config.toString());
+        command.environment().put("TIDELINE_NAME", "depot-1");
+        command.environment().put("TIDELINE_DATA", dir.resolve("data").toString());
+        command.environment().put("TIDELINE_JAVA_OPTS", "-Djava.io.tmpdir=" + scratch);
+        processes.add(command.start());
+        return processes.getLast();
+    }
+
+    private static String addressOf(Process replica) throws IOException {
+        String ready = replica.inputReader().readLine();
+        assertNotNull(ready, "it never became ready");
+        return ready.replaceAll(".* http=(\\S+).*", "$1");
+    }
+
+    private static int call(String method, String address) throws Exception {
+        var request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/records/c/1"))
+                .method(method, BodyPublishers.ofString("{}"));
+        try (var client = HttpClient.newHttpClient()) {
+            return client.send(request.build(), BodyHandlers.discarding()).statusCode();
+        }
+    }
+}
