@@ -10,7 +10,6 @@ final class FrameReader {
     static final int VERSION = 1;
 
     private static final int READ_AHEAD_BYTES = 32 << 10;
-    private static final Frame.Kind[] KINDS = Frame.Kind.values();
 
     private final Disk.File file;
     private final long salt;
@@ -49,24 +48,16 @@ final class FrameReader {
         if (!load(offset, Frame.HEADER_BYTES)) {
             return null;
         }
-        int at = (int) (offset - windowOffset);
-        int code = window[at];
-        if (code < 1 || code > KINDS.length) {
+        Frame.Header header = Frame.parseHeader(window, (int) (offset - windowOffset), salt, offset);
+        if (header == null) {
             return null;
         }
-        ByteReader header = new ByteReader(window, at + 1, Frame.HEADER_BYTES - 1);
-        int length = header.fixedInt();
-        int syncedThrough = header.fixedInt();
-        int payloadChecksum = header.fixedInt();
-        if (header.fixedInt() != Frame.headerChecksum(window, at, salt, offset) || length < 0) {
+        byte[] payload = copy(offset + Frame.HEADER_BYTES, header.length());
+        if (payload.length != header.length() || Frame.checksum(payload) != header.payloadChecksum()) {
             return null;
         }
-        byte[] payload = copy(offset + Frame.HEADER_BYTES, length);
-        if (payload.length != length || Frame.checksum(payload) != payloadChecksum) {
-            return null;
-        }
-        offset += Frame.HEADER_BYTES + length;
-        return new Frame(KINDS[code - 1], syncedThrough, payload);
+        offset += Frame.HEADER_BYTES + payload.length;
+        return new Frame(header.kind(), header.syncedThrough(), payload);
     }
 
     /** The next sound frame, however much damage lies before it, or null at the end of the file. */

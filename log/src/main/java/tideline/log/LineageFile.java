@@ -15,8 +15,8 @@ import tideline.clock.Tag;
  */
 final class LineageFile implements AutoCloseable {
     static final String NAME = "lineage";
+    static final long SALT = -1;
 
-    private static final long SALT = -1;
     private static final int CLOCKS_PER_COMMIT = 1 << 16;
     private static final byte[] NOTHING = {};
 
@@ -30,8 +30,12 @@ final class LineageFile implements AutoCloseable {
         this.savedClocks = savedClocks;
     }
 
-    static void create(Disk disk) {
-        disk.replace(NAME, CommitFile.headed(SALT, NOTHING).toBytes());
+    static void create(Disk disk, Lineage lineage) {
+        byte[] head = CommitFile.headed(SALT, NOTHING).toBytes();
+        disk.replace(NAME, head);
+        try (var created = new LineageFile(new CommitFile(disk.open(NAME), SALT, head.length), lineage, 0)) {
+            created.save();
+        }
     }
 
     /** Fills the lineage, and takes over the file. */

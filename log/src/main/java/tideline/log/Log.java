@@ -1,6 +1,8 @@
 package tideline.log;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -22,6 +24,7 @@ public final class Log implements AutoCloseable {
     private final Appender appender;
     private final Catalog catalog;
     private final SealedFiles sealedFiles;
+    private final AtomicLong sealBefore = new AtomicLong();
 
     private Log(Disk disk, Lineage lineage, LogLimits limits) {
         this.disk = disk;
@@ -44,6 +47,11 @@ public final class Log implements AutoCloseable {
 
     public LogLimits limits() {
         return limits;
+    }
+
+    /** Whether a log has been begun in this folder. */
+    public static boolean exists(Disk disk) {
+        return !SegmentName.among(disk.list()).isEmpty();
     }
 
     /** Never waits. */
@@ -77,7 +85,8 @@ public final class Log implements AutoCloseable {
         sealedFiles.deleteDropped();
         catalog.change(index -> index.notAfter(wallMillis));
         Segment open = catalog.index().open();
-        if (!open.isEmpty() && wallMillis - open.arrivals().firstMillis() >= limits.retentionMillis() / 10) {
+        boolean old = wallMillis - open.arrivals().firstMillis() >= limits.retentionMillis() / 10;
+        if (!open.isEmpty() && (old || open.start() < sealBefore.get())) {
             try {
                 appender.seal(ClockMap.EMPTY);
             } catch (DiskFullException _) {
@@ -111,6 +120,26 @@ public final class Log implements AutoCloseable {
                 ? new Read.Gone()
                 : new Scan(position, Math.min(limit, index.open().end()), held, maxBytes)
                         .run(disk, catalog, appender.recent());
+    }
+
+    /** Corrects the segment that a read found damaged, if single bytes are all that is wrong. On the repacking thread. */
+    public boolean repair(Read.Damaged damage) {
+        Segment segment = catalog.index().holding(damage.through() - 1);
+        return sealedFiles.repair(segment);
+    }
+
+    /**
+     * Drops a segment that cannot be repaired and all before it, as far as the store has flushed them, whoever else
+     * needs them. Call it until the start has passed the damage. Does no IO.
+     */
+    public void discard(Read.Damaged damage, Predicate<ClockMap> isFlushed) {
+        sealBefore.accumulateAndGet(damage.through(), Math::max);
+        catalog.change(index -> {
+            long count = index.sealed().stream()
+                    .takeWhile(segment -> segment.start() < damage.through() && isFlushed.test(segment.after()))
+                    .count();
+            return index.withoutFirst((int) count, lineage);
+        });
     }
 
     @Override

@@ -1,6 +1,6 @@
 package tideline.log;
 
-/** Something that had been fsynced is missing or fails its checksum. Trying again will not help. */
+/** Something that had been fsynced is missing from the log, or fails its checksum. Trying again will not help. */
 public final class LogDamagedException extends RuntimeException {
     public LogDamagedException(String problem) {
         super(problem);

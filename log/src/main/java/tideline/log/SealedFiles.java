@@ -7,7 +7,7 @@ import tideline.clock.MalformedException;
 import tideline.record.DiskFullException;
 import tideline.record.block.Block;
 
-/** Repacks and deletes the files of sealed segments. One thread may repack while another deletes. */
+/** Repacks, repairs and deletes the files of segments. One thread may repack and repair while another deletes. */
 final class SealedFiles {
     /** Deleting holds up appends, so a long run of dropped segments goes a few at a time. */
     static final int MOST_DELETED_AT_ONCE = 32;
@@ -53,6 +53,18 @@ final class SealedFiles {
             // The segment serves as it is, and whoever reads a damaged part is told so.
         }
         return true;
+    }
+
+    /** True if the segment can now be read to its end. */
+    boolean repair(Segment segment) {
+        synchronized (this) {
+            ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
+        }
+        try {
+            return !blocksOf(segment).isEmpty();
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 
     private List<Block> blocksOf(Segment segment) {

@@ -1,11 +1,13 @@
 package tideline.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tideline.clock.ByteWriter;
@@ -40,6 +42,38 @@ class DamageTest {
         }
         // The rest fall in receipts, or in the mark of a sealed segment's last commit, which nothing needs.
         assertTrue(noticed > 0.9 * disk.usedBytes());
+    }
+
+    @Test
+    void anyOneWrongByteIsRepaired() {
+        Random random = new Random(7);
+        for (String file : disk.list()) {
+            for (int offset = 0; offset < disk.sizeOf(file); offset++) {
+                MemoryDisk damaged = disk.copy();
+                Disk.File contents = damaged.open(file);
+                contents.write(offset, new byte[] {(byte) (contents.read(offset, 1)[0] ^ random.nextInt(1, 256))});
+                ByteRepair.mend(damaged);
+                assertFalse(isNoticed(damaged, file + " at " + offset));
+            }
+        }
+    }
+
+    @Test
+    void widerDamageIsCutOutOnceTheStoreHasFlushedIt() {
+        disk.open("000000000002.log")
+                .write(disk.sizeOf("000000000002.log") / 2, new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 9});
+        assertEquals(
+                1, LogInspection.of(disk, new Lineage(), _ -> {}).problems().size());
+        Log log = Log.open(disk, new Lineage(), LIMITS);
+        Read.Found sound = (Read.Found) log.read(0, Long.MAX_VALUE, history.heldAt(0), 1 << 20);
+        Read.Damaged damage = (Read.Damaged) log.read(sound.next(), Long.MAX_VALUE, history.heldAt(0), 1 << 20);
+
+        assertFalse(log.repair(damage));
+        log.discard(damage, _ -> false);
+        assertEquals(0, log.extent().start());
+        log.discard(damage, _ -> true);
+        assertEquals(history.mapAt(damage.through()), log.extent().oldest());
+        assertEquals(history.tags(damage.through(), 40), History.readAll(log));
     }
 
     @Test

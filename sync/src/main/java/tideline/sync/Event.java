@@ -30,6 +30,12 @@ public sealed interface Event {
     /** A peer holds writes of this replica's that it lacks. */
     record OldDisk(String peer) implements Event {}
 
+    /** @param repaired false if the log has to be cut at this position */
+    record LogDamaged(long through, boolean repaired) implements Event {}
+
+    /** @param complete false if some writes in a log that was set aside depend on others that nobody has sent */
+    record Salvaged(boolean complete) implements Event {}
+
     record DiskFull(boolean full) implements Event {}
 
     /** Writes are arriving with stamps from the future, so some replica's wall clock is wrong. */
@@ -48,6 +54,13 @@ public sealed interface Event {
             case SentOn(var peer) -> peer + " is busy, so trying another depot";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
+            case LogDamaged(var through, var repaired) ->
+                "the log was damaged before position %d, and %s"
+                        .formatted(through, repaired ? "is repaired" : "will be cut there; check the disk");
+            case Salvaged(var complete) ->
+                complete
+                        ? "every write that could be read from the damaged log is back"
+                        : "some writes in the damaged log wait for one that no peer has sent; see 'tideline salvage'";
             case DiskFull(var full) -> full ? "the disk is full: refusing writes" : "the disk has room again";
             case StampsAhead(var peer, var millis) ->
                 "writes from %s are stamped %d s ahead of this wall clock".formatted(peer, millis / 1000);

@@ -23,6 +23,7 @@ import tideline.sync.local.Leases;
 import tideline.sync.local.Memo;
 import tideline.sync.local.MemoKeeper;
 import tideline.sync.local.Replay;
+import tideline.sync.local.Salvager;
 import tideline.sync.local.Upkeep;
 import tideline.sync.local.Waiters;
 import tideline.sync.receive.Installation;
@@ -50,6 +51,7 @@ public final class Replica {
     private final Source source;
     private final Sink sink;
     private final Fleet fleet;
+    private final Salvager salvager;
     private final Standing standing;
     private final MemoKeeper memoKeeper;
     private final Links links;
@@ -68,7 +70,8 @@ public final class Replica {
         source = new Source(context, counters, leases, confirmations, new Upkeep(context, leases, confirmations));
         sink = new Sink(context, counters, committer, applier, confirmations, new Turn(), installation);
         fleet = new Fleet(context, memo);
-        standing = new Standing(context, fleet, memo == null || memo.restoring());
+        salvager = new Salvager(context, committer, applier, confirmations);
+        standing = new Standing(context, fleet, salvager, memo == null || memo.restoring());
         memoKeeper = new MemoKeeper(context, memo, this::memo);
         applied = new Held(storage.lineage(), storage.store()::applied);
         Held logged = new Held(storage.lineage(), context::newest);
@@ -81,7 +84,7 @@ public final class Replica {
 
     /** Blocks while it replays the log into the store, so that the first reader sees every saved write. */
     public static Replica open(Settings settings, Host host, Storage storage) {
-        Replay.run(storage);
+        Replay.run(storage, host.loop().wallMillis());
         return new Replica(settings, host, storage);
     }
 
@@ -167,6 +170,7 @@ public final class Replica {
             source.upkeep().tick(sink.committer().isDiskFull());
             source.snapshots().tick(sink.committer().isDiskFull());
             sink.installation().tick(sink.turn());
+            salvager.tick(!standing.needsRestoring());
             settle();
             memoKeeper.saveIfDue();
         }

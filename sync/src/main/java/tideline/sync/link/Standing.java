@@ -6,6 +6,7 @@ import tideline.sync.Event;
 import tideline.sync.State;
 import tideline.sync.local.Context;
 import tideline.sync.local.MemoKeeper;
+import tideline.sync.local.Salvager;
 import tideline.sync.wire.Message.Stance;
 
 /**
@@ -33,18 +34,21 @@ public final class Standing {
 
     private final Context context;
     private final Fleet fleet;
+    private final Salvager salvager;
     private volatile Deadlines deadlines;
     private boolean needsRestoring;
     private @Nullable State reported;
     private int newFleetRadius;
     private @Nullable Long currentAsOfMillis;
 
-    public Standing(Context context, Fleet fleet, boolean restoring) {
+    public Standing(Context context, Fleet fleet, Salvager salvager, boolean restoring) {
         this.context = context;
         this.fleet = fleet;
+        this.salvager = salvager;
         boolean alone = context.settings().peers().isEmpty();
         needsRestoring = restoring && !(alone && context.isDepot());
-        deadlines = new Deadlines(needsRestoring, alone ? Targets.NEVER : Long.MIN_VALUE, Targets.NEVER);
+        deadlines = new Deadlines(
+                needsRestoring || salvager.isPending(), alone ? Targets.NEVER : Long.MIN_VALUE, Targets.NEVER);
         if (alone && context.isDepot()) {
             fleet.found();
         }
@@ -99,8 +103,8 @@ public final class Standing {
         needsRestoring &= !(vouched
                 && sessions.stream()
                         .allMatch(session -> session.heard().targets().dueMillis() > nowMillis));
-        deadlines = new Deadlines(
-                needsRestoring || (isRestoring() && memo.stillSaysRestoring()), offlineMillis, behindMillis);
+        boolean restoring = needsRestoring || salvager.isPending() || (isRestoring() && memo.stillSaysRestoring());
+        deadlines = new Deadlines(restoring, offlineMillis, behindMillis);
 
         State state = deadlines.at(nowMillis);
         if (state == State.CURRENT) {

@@ -44,6 +44,11 @@ public record Memo(boolean restoring, Membership membership, List<String> met, C
         }
     }
 
+    /** For a log that starts again with other positions, and may lack what this one had. */
+    public Memo forNewLog() {
+        return new Memo(true, membership, met, confirmed, List.of());
+    }
+
     public void save(Disk disk) {
         ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
         membership.writeTo(out);

@@ -2,9 +2,12 @@ package tideline.sync.local;
 
 import java.util.ArrayList;
 import java.util.List;
+import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.log.Extent;
+import tideline.log.LogDamagedException;
 import tideline.log.Read;
+import tideline.log.Salvage;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.Store;
@@ -17,23 +20,46 @@ public final class Replay {
 
     private Replay() {}
 
-    /** @throws StoreDamagedException if the store lacks writes that the log cannot supply */
-    public static void run(Storage storage) {
-        Store store = storage.store();
-        if (!new Coverage(storage.lineage(), storage.log().extent().newest()).covers(store.applied())) {
-            // The crash came between a snapshot's install and the raising of the log's maps.
-            storage.log().raise(store.applied());
+    /**
+     * @throws LogDamagedException if the log cannot supply what the store lacks
+     * @throws StoreDamagedException if the store's writes mean nothing, because their lineage is lost
+     */
+    public static void run(Storage storage, long wallMillis) {
+        ClockMap applied = storage.store().applied();
+        if (!applied.heads().stream().allMatch(head -> storage.lineage().knows(head.clock()))) {
+            throw new StoreDamagedException("the store holds writes whose lineage is lost");
         }
+        if (!logged(storage).covers(applied)) {
+            // The crash came between a snapshot's install and the raising of the log's maps, or the log is new.
+            storage.log().raise(applied);
+        }
+        storage.salvage().forEach(salvage -> Room.suffices(() -> takeBack(salvage, storage, wallMillis)));
+        applyLogged(storage);
+    }
+
+    /** As much as needs nothing from a peer. The rest is the {@link Salvager}'s. */
+    private static void takeBack(Salvage salvage, Storage storage, long wallMillis) {
+        while (salvage.next(logged(storage), false) instanceof List<Block> blocks && !blocks.isEmpty()) {
+            storage.log().append(Blocks.without(blocks, logged(storage)), wallMillis);
+        }
+    }
+
+    private static Coverage logged(Storage storage) {
+        return new Coverage(storage.lineage(), storage.log().extent().newest());
+    }
+
+    private static void applyLogged(Storage storage) {
+        Store store = storage.store();
         Extent extent = storage.log().extent();
         Coverage held = new Coverage(storage.lineage(), store.applied());
         if (!held.covers(extent.oldest())) {
-            throw new StoreDamagedException("the store lacks writes that have left the log");
+            throw new LogDamagedException("the store lacks writes that have left the log");
         }
         List<Block> batch = new ArrayList<>();
         long batchBytes = 0;
         for (long position = storage.log().find(held); position < extent.end(); ) {
             if (!(storage.log().read(position, extent.end(), held, READ_BYTES) instanceof Read.Found found)) {
-                throw new StoreDamagedException("the store lacks writes that are damaged in the log");
+                throw new LogDamagedException("the store lacks writes that are damaged in the log");
             }
             for (Block block : found.blocks()) {
                 batch.addAll(held.overlap(block.spans()) == 0 ? List.of(block) : Blocks.without(List.of(block), held));

@@ -2,11 +2,15 @@ package tideline.sync.local;
 
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.log.Read;
 import tideline.log.Retention;
+import tideline.sync.Event;
 import tideline.sync.host.Lane;
 
-/** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, and repacks it. */
+/** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, repacks and mends it. */
 public final class Upkeep {
+    private static final long RETRY_MILLIS = 500;
+
     private final Context context;
     private final Leases leases;
     private final Confirmations confirmations;
@@ -51,10 +55,36 @@ public final class Upkeep {
         work();
     }
 
-    private boolean mayEverDrop(ClockMap segmentEnd) {
-        if (!confirmations.coversOwnPartOf(segmentEnd)) {
-            return false;
+    /**
+     * Repairs the log, or else cuts it past the damage, so that peers which lack those writes get a snapshot.
+     *
+     * @param then runs once a read will no longer meet the damage
+     */
+    public void mend(Read.Damaged damage, Runnable then) {
+        context.loop().offload(Lane.UPKEEP, () -> context.log().repair(damage), repaired -> {
+            context.report(new Event.LogDamaged(damage.through(), repaired));
+            if (repaired) {
+                then.run();
+            } else {
+                discard(damage, then);
+            }
+        });
+    }
+
+    private void discard(Read.Damaged damage, Runnable then) {
+        context.log().discard(damage, this::isFlushed);
+        if (context.log().extent().start() >= damage.through()) {
+            then.run();
+        } else {
+            context.loop().schedule(RETRY_MILLIS, () -> discard(damage, then));
         }
+    }
+
+    private boolean mayEverDrop(ClockMap segmentEnd) {
+        return confirmations.coversOwnPartOf(segmentEnd) && isFlushed(segmentEnd);
+    }
+
+    private boolean isFlushed(ClockMap segmentEnd) {
         boolean flushed = context.coverage(context.store().flushed()).covers(segmentEnd);
         flushWanted |= !flushed;
         return flushed;

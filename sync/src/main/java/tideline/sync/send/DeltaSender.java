@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
-import tideline.log.LogDamagedException;
 import tideline.log.Read;
 import tideline.record.block.Block;
 import tideline.sync.Event;
@@ -220,7 +219,13 @@ final class DeltaSender implements Transfer {
                 stuck = true;
                 context.changed();
             }
-            case Read.Damaged(long through) -> throw new LogDamagedException("bad checksum before position " + through);
+            case Read.Damaged damage -> {
+                reading = true;
+                source.upkeep().mend(damage, () -> {
+                    reading = false;
+                    pump();
+                });
+            }
         }
     }
 

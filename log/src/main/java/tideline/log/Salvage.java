@@ -1,0 +1,127 @@
+package tideline.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.MalformedException;
+import tideline.record.block.Block;
+
+/**
+ * A log that was set aside, because it or its store was damaged, as a source of the writes that no peer may have. It
+ * hands them out in order, each once all that it depends on is held, and deletes each segment once all of it is. For one thread at a time.
+ */
+public final class Salvage {
+    private final Disk disk;
+    private final List<SegmentName> segments;
+    private @Nullable Remains first;
+    private @Nullable ClockMap firstCheckpoint;
+
+    public Salvage(Disk disk) {
+        this.disk = disk;
+        this.segments = new ArrayList<>(SegmentName.among(disk.list()));
+    }
+
+    /**
+     * The next blocks, a segment's at most, that may follow on from {@code held}. Some of their writes may be held
+     * already. There are none if it is spent, or must wait for writes that only a peer can give.
+     *
+     * @param held what is durable in the new log
+     * @param caughtUp whether a peer has given all it has. Nobody can tell what a gap held, so what follows one waits.
+     */
+    public List<Block> next(Coverage held, boolean caughtUp) {
+        dropHeld(held);
+        if (first == null || (firstCheckpoint == null ? !caughtUp : !held.covers(firstCheckpoint))) {
+            return List.of();
+        }
+        Coverage grown = held.copy();
+        List<Block> offered = new ArrayList<>();
+        for (Block block : first.blocks().subList(0, caughtUp ? first.blocks().size() : first.unbroken())) {
+            if (!grown.admits(block.spans())) {
+                break;
+            }
+            if (!grown.covers(block.spans())) {
+                offered.add(block);
+                grown.add(block.spans());
+            }
+        }
+        return offered;
+    }
+
+    /** Whether every write that it could name was found to be held. */
+    public boolean isSpent() {
+        return segments.isEmpty();
+    }
+
+    /** Gives the log that replaces this one as much of the lineage as can be read, unless that log has begun. */
+    public void passLineageTo(Disk successor) {
+        if (Log.exists(successor)) {
+            return;
+        }
+        Lineage lineage = new Lineage();
+        try (Disk.File file = disk.openToRead(LineageFile.NAME)) {
+            if (file != null) {
+                LineageFile.load(file, lineage);
+            }
+            if (!segments.isEmpty()) {
+                remainsOf(segments.getLast())
+                        .blocks()
+                        .forEach(block -> block.spans().openings().forEach(lineage::add));
+            }
+        } catch (MalformedException _) {
+            // Parents come first, so the clocks before the damage stand by themselves. Peers know the rest.
+        }
+        LineageFile.create(successor, lineage);
+    }
+
+    /** Every readable block with a write that is not held, whether or not it could follow on. */
+    public void forEachUnplaced(Coverage held, Consumer<Block> action) {
+        for (SegmentName name : segments) {
+            remainsOf(name).blocks().stream()
+                    .filter(block -> !held.covers(block.spans()))
+                    .forEach(action);
+        }
+    }
+
+    private void dropHeld(Coverage held) {
+        while (!segments.isEmpty() && isFirstHeld(held)) {
+            long number = segments.removeFirst().number();
+            disk.delete(SegmentName.raw(number).file());
+            disk.delete(SegmentName.repacked(number).file());
+            first = null;
+        }
+    }
+
+    private boolean isFirstHeld(Coverage held) {
+        // The next checkpoint answers for a whole segment, which spares reading hours of log.
+        if (segments.size() > 1 && checkpointOf(segments.get(1)) instanceof ClockMap after && held.covers(after)) {
+            return true;
+        }
+        if (first == null) {
+            first = remainsOf(segments.getFirst());
+            firstCheckpoint = checkpointOf(segments.getFirst());
+        }
+        return (firstCheckpoint == null || held.covers(firstCheckpoint))
+                && first.blocks().stream().allMatch(block -> held.covers(block.spans()));
+    }
+
+    private Remains remainsOf(SegmentName name) {
+        try (Disk.File file = open(name)) {
+            return Remains.of(file, name);
+        }
+    }
+
+    private @Nullable ClockMap checkpointOf(SegmentName name) {
+        try (Disk.File file = open(name)) {
+            return Remains.checkpointOf(file, name);
+        }
+    }
+
+    private Disk.File open(SegmentName name) {
+        return Objects.requireNonNull(disk.openToRead(name.file()), name.file());
+    }
+}

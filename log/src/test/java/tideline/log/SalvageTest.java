@@ -1,0 +1,93 @@
+package tideline.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.log.memory.MemoryDisk;
+import tideline.record.block.Block;
+
+/** Thirty commits of one write each, all in one segment. */
+class SalvageTest {
+    private static final LogLimits LIMITS = new LogLimits(100_000, Long.MAX_VALUE, 1 << 20);
+    private static final String SEGMENT = "000000000001.log";
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final History history = new History(8, 4);
+    private final Log log = Log.open(disk, new Lineage(), LIMITS);
+    private final List<Long> offsets = new ArrayList<>();
+
+    @BeforeEach
+    void write() {
+        for (int i = 0; i < 30; i++) {
+            offsets.add(log.extent().sizeBytes());
+            log.append(history.next(1), 0);
+        }
+    }
+
+    @Test
+    void whatFollowsAGapWaitsForAPeerToFillIt() {
+        disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
+        Salvage salvage = new Salvage(disk);
+
+        assertEquals(history.tags(4, 10), tagsOf(salvage.next(history.heldAt(4), false)));
+        assertEquals(List.of(), salvage.next(history.heldAt(12), false));
+        assertEquals(history.tags(12, 30), tagsOf(salvage.next(history.heldAt(12), true)));
+        assertFalse(salvage.isSpent());
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
+        assertTrue(salvage.isSpent());
+        assertFalse(Log.exists(disk));
+    }
+
+    @Test
+    void aGapThatNobodyFillsNeverBecomesAHoleAndItsSuccessorsAreKept() {
+        disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
+        Salvage salvage = new Salvage(disk);
+        Coverage held = history.heldAt(10);
+        for (Block block : salvage.next(held, true)) {
+            assertTrue(held.admits(block.spans()));
+            held.add(block.spans());
+        }
+        assertEquals(List.of(), salvage.next(held, true));
+
+        List<Block> unplaced = new ArrayList<>();
+        salvage.forEachUnplaced(history.heldAt(10), unplaced::add);
+        assertEquals(history.tags(11, 30), tagsOf(unplaced));
+    }
+
+    @Test
+    void halfOfATornAppendIsNotSalvaged() {
+        long offset = log.extent().sizeBytes();
+        log.append(List.of(history.next(1).getFirst(), history.next(1).getFirst()), 0);
+        disk.open(SEGMENT).truncate(log.extent().sizeBytes());
+        disk.open(SEGMENT).write(offset, new byte[40]);
+
+        List<Block> unplaced = new ArrayList<>();
+        new Salvage(disk).forEachUnplaced(history.heldAt(0), unplaced::add);
+        assertEquals(history.tags(0, 30), tagsOf(unplaced));
+    }
+
+    @Test
+    void theNewLogInheritsTheLineage() {
+        MemoryDisk successor = new MemoryDisk();
+        new Salvage(disk).passLineageTo(successor);
+        Lineage lineage = new Lineage();
+        Log.open(successor, lineage, LIMITS);
+        assertEquals(history.lineage.size(), lineage.size());
+    }
+
+    private static List<Tag> tagsOf(List<Block> blocks) {
+        return blocks.stream()
+                .flatMap(block -> block.writes().stream())
+                .map(write -> write.tag())
+                .toList();
+    }
+}
