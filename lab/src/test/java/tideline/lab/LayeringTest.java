@@ -1,0 +1,78 @@
+package tideline.lab;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.junit.AnalyzeClasses;
+import com.tngtech.archunit.junit.ArchTest;
+import com.tngtech.archunit.lang.ArchRule;
+
+@AnalyzeClasses(packages = "tideline", importOptions = ImportOption.DoNotIncludeTests.class)
+class LayeringTest {
+    private static final String[] SIMULATED = {"tideline.clock..", "tideline.log..", "tideline.sync.."};
+
+    @ArchTest
+    static final ArchRule importsGoOnlyDownward = layeredArchitecture()
+            .consideringOnlyDependenciesInLayers()
+            .layer("clock")
+            .definedBy("tideline.clock..")
+            .layer("record")
+            .definedBy("tideline.record..")
+            .layer("log")
+            .definedBy("tideline.log..")
+            .layer("store")
+            .definedBy("tideline.store..")
+            .layer("sync")
+            .definedBy("tideline.sync..")
+            .layer("server")
+            .definedBy("tideline.server..")
+            .layer("client")
+            .definedBy("tideline.client..")
+            .layer("cli")
+            .definedBy("tideline.cli..")
+            .layer("lab")
+            .definedBy("tideline.lab..")
+            .whereLayer("clock")
+            .mayNotAccessAnyLayer()
+            .whereLayer("client")
+            .mayNotAccessAnyLayer()
+            .whereLayer("record")
+            .mayOnlyAccessLayers("clock")
+            .whereLayer("log")
+            .mayOnlyAccessLayers("clock", "record")
+            .whereLayer("store")
+            .mayOnlyAccessLayers("clock", "record")
+            .whereLayer("sync")
+            .mayOnlyAccessLayers("clock", "record", "log", "store")
+            .whereLayer("cli")
+            .mayOnlyBeAccessedByLayers("lab")
+            .whereLayer("lab")
+            .mayNotBeAccessedByAnyLayer();
+
+    @ArchTest
+    static final ArchRule theProtocolIsHandedItsDiskAndNetwork = noClasses()
+            .that()
+            .resideInAnyPackage("tideline.clock..", "tideline.sync..")
+            .should()
+            .dependOnClassesThat()
+            .resideInAnyPackage(
+                    "java.nio.file..",
+                    "java.nio.channels..",
+                    "java.net..",
+                    "java.util.concurrent..",
+                    "io.netty..",
+                    "org.rocksdb..");
+
+    @ArchTest
+    static final ArchRule whatTheSimulatorRunsHasNoTimeOrThreadsOfItsOwn = noClasses()
+            .that()
+            .resideInAnyPackage(SIMULATED)
+            .should()
+            .callMethod(System.class, "currentTimeMillis")
+            .orShould()
+            .callMethod(System.class, "nanoTime")
+            .orShould()
+            .dependOnClassesThat()
+            .belongToAnyOf(Thread.class, java.time.Instant.class, java.security.SecureRandom.class);
+}
