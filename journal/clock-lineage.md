@@ -1,0 +1,31 @@
+# Clock lineage
+
+**The problem.** A restored disk cannot tell that it was restored, so it must never continue a counter: every start needs
+a new clock. But 2,400 writers restarting daily would then grow every map by 2,400 entries a day.
+
+| option | map after 1,000 restarts each | why |
+|---|---|---|
+| Keep every clock | 2.4 million entries, about 26 MB a handshake | too large |
+| Retire old clocks by agreement | 2,400 entries | needs every replica to agree, and some train is always away; Tarantool and MariaDB both broke recovery this way |
+| One counter a writer, plus an epoch | 2,400 entries | a restored disk reuses the epoch too |
+| A clock names its parents, and a map keeps only heads | 2,400 entries, about 27 KB | chosen |
+
+The sizes are arithmetic, at 11 bytes an entry. The measured handshake is in BENCHMARKS.md.
+
+A restored disk makes a fork, which shows as a second head until the writer's next clock names both. A clock is opened by
+its first write, so a restart without writes costs nothing. The opening travels in the block with tick 1 and takes no tick
+of its own, so tags count only clients' writes.
+
+**Comparing maps** needs the ancestors, and expanding all of them would cost 2.4 million steps a verdict. `Coverage`
+expands one writer, only when asked about a clock that is not a head, and only down to that clock's depth. A property test
+holds it against plain sets of tags over random histories with forks.
+
+**Unknown heads.** The plan was that whoever meets an unknown head asks for its lineage. But after a long absence *most* of
+the depot's heads may be unknown to the train, and the answer would be every restart that it missed, before the first
+verdict. The side that knows more can answer with one bit: "I hold your head" (`Common`). A source now asks only if an
+unknown head could hide a write that it would otherwise send, and a train that has only its own writes to give asks only
+about its own writer.
+
+**A departure from the design.** Lineage was meant to grow on disk only. It is also in memory, packed, at about 70 bytes a
+restart: some 170 MB after 1,000 restarts of all 2,400 writers. Verdicts then need no IO. If restarts prove commoner than
+that, `Lineage` is the one class to put behind a cache.
