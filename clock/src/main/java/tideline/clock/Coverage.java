@@ -188,9 +188,12 @@ public final class Coverage {
 
     /** Follows every held clock that could descend from this one. */
     private void followDownTo(long clock) {
+        if (!lineage.hasSuccessor(clock)) {
+            return;
+        }
         fileByWriter();
         PriorityQueue<Long> held = unfollowed.get(lineage.writerOf(clock));
-        if (held == null || held.isEmpty() || (held.size() == 1 && held.element() == clock)) {
+        if (held == null) {
             return;
         }
         int depth = lineage.depthOf(clock);

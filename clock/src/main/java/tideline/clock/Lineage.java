@@ -2,6 +2,7 @@ package tideline.clock;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Lineage {
     private final Map<String, Integer> writerNumbers = new HashMap<>();
     private long[] packed = new long[64];
     private int[] starts = new int[16];
+    private final BitSet succeeded = new BitSet();
     private int size;
 
     /**
@@ -99,6 +101,11 @@ public final class Lineage {
         return ordinal < 0 ? 0 : (int) packed[starts[ordinal] + 1];
     }
 
+    synchronized boolean hasSuccessor(long clock) {
+        int ordinal = ordinalOf(clock);
+        return ordinal >= 0 && succeeded.get(ordinal);
+    }
+
     /** Negative if the clock is unknown. */
     synchronized int ordinalOf(long clock) {
         return (int) ordinalsFromOne.get(clock) - 1;
@@ -126,6 +133,7 @@ public final class Lineage {
         for (Tag parent : clock.parents()) {
             packed[at++] = parent.clock();
             packed[at++] = parent.tick();
+            succeeded.set(ordinalOf(parent.clock()));
         }
         starts[++size] = end;
         ordinalsFromOne.raise(clock.id(), size);
