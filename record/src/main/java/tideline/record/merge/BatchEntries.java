@@ -15,7 +15,8 @@ public final class BatchEntries {
         static Layout of(Shape shape) {
             ByteWriter names = new ByteWriter();
             shape.names().forEach(name -> Slice.of(name).writeTo(names));
-            return new Layout(Entries.kindOf(shape.op(), shape.merge()), shape.names().size(), names.toBytes());
+            return new Layout(
+                    Entries.kindOf(shape.op(), shape.merge()), shape.names().size(), names.toBytes());
         }
     }
 

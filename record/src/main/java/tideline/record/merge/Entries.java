@@ -49,6 +49,9 @@ public final class Entries {
 
     /** Appends the shortest string of entries that means the same as the given one. */
     public static void reduce(byte[] bytes, int offset, int length, ByteWriter out) {
+        if (Readings.tryReduce(bytes, offset, length, out)) {
+            return;
+        }
         List<Version> versions = new ArrayList<>();
         List<Removal> all = new ArrayList<>();
         read(bytes, offset, length, versions, all);

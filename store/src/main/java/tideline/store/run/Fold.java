@@ -13,15 +13,19 @@ public final class Fold {
     /** About what a core's cache can sort. Small blocks are folded together up to this size. */
     private static final int SHARE_BYTES = 2 << 20;
 
+    private static final int MAX_KEPT_PILE_BYTES = 16 << 20;
+    private static final ThreadLocal<Pile> SPARE_PILE = ThreadLocal.withInitial(Pile::new);
+
     private Fold() {}
 
     public static Run writes(List<Write> writes) {
-        Rows rows = new Rows(128 * writes.size());
+        Pile pile = new Pile();
         for (Write write : writes) {
-            rows.startKey().raw(Keys.of(write.key()));
-            Entries.append(write, rows.startState());
+            pile.startRow();
+            pile.keys().raw(Keys.of(write.key()));
+            Entries.append(write, pile.states());
         }
-        return rows.fold();
+        return pile.fold();
     }
 
     /** Uses every core if there is enough to do. */
@@ -30,17 +34,28 @@ public final class Fold {
     }
 
     private static Run share(List<Block> blocks) {
-        Rows rows = new Rows(blocks.stream().mapToInt(Block::rawBytes).sum());
-        blocks.forEach(block -> add(block.batch(), rows));
-        return rows.fold();
+        Pile pile = SPARE_PILE.get();
+        // It is put back only once it is empty again.
+        SPARE_PILE.remove();
+        blocks.forEach(block -> add(block.batch(), pile));
+        Run run = pile.fold();
+        if (pile.capacityBytes() <= MAX_KEPT_PILE_BYTES) {
+            SPARE_PILE.set(pile);
+        }
+        return run;
     }
 
-    private static void add(Batch batch, Rows rows) {
+    private static void add(Batch batch, Pile pile) {
         BatchEntries entries = new BatchEntries(batch);
-        byte[][] prefixes = batch.shapes().stream().map(shape -> Keys.of(shape.collection(), "")).toArray(byte[][]::new);
+        byte[][] prefixes = batch.shapes().stream()
+                .map(shape -> Keys.of(shape.collection(), ""))
+                .toArray(byte[][]::new);
         for (int row = 0; row < batch.size(); row++) {
-            rows.startKey().raw(prefixes[batch.shapeIndex(row)]).raw(batch.text(), batch.idOffset(row), batch.idLength(row));
-            entries.append(row, rows.startState());
+            pile.startRow();
+            pile.keys()
+                    .raw(prefixes[batch.shapeIndex(row)])
+                    .raw(batch.text(), batch.idOffset(row), batch.idLength(row));
+            entries.append(row, pile.states());
         }
     }
 

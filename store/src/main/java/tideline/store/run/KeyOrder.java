@@ -14,26 +14,32 @@ final class KeyOrder {
     static final int MAX_ROWS = 1 << ROW_BITS;
 
     private final byte[] bytes;
-    private final int[] bounds;
+    private final int[] starts;
 
     /** Key bytes, then how many of them are real (or one more, if the key goes on), then the row. */
     private final long[] places;
 
     private final boolean[] hasKeyOfNext;
 
-    /** @param bounds as in {@link Run} */
-    KeyOrder(byte[] bytes, int[] bounds, int size) {
+    private int repeats;
+
+    /** @param starts where each key starts, and then where the last ends */
+    KeyOrder(byte[] bytes, int[] starts, int size) {
         if (size > MAX_ROWS) {
             throw new IllegalArgumentException(size + " rows are too many for one run");
         }
         this.bytes = bytes;
-        this.bounds = bounds;
+        this.starts = starts;
         places = new long[size];
         hasKeyOfNext = new boolean[size];
         Arrays.setAll(places, row -> row);
         if (size > 1) {
             sort(0, size, 0);
         }
+    }
+
+    int distinctKeys() {
+        return places.length - repeats;
     }
 
     int rowAt(int place) {
@@ -61,6 +67,7 @@ final class KeyOrder {
             }
             if ((digit & ((1 << LENGTH_BITS) - 1)) <= DIGIT_BYTES) {
                 Arrays.fill(hasKeyOfNext, tieFrom, tieTo - 1, true);
+                repeats += tieTo - 1 - tieFrom;
             } else if (tieTo - tieFrom > 1) {
                 sort(tieFrom, tieTo, depth + DIGIT_BYTES);
             }
@@ -69,25 +76,27 @@ final class KeyOrder {
     }
 
     private int commonPrefix(int from, int to, int knownEqual) {
-        int first = bounds[2 * rowAt(from)];
-        int common = bounds[2 * rowAt(from) + 1] - first;
-        for (int place = from + 1; place < to && common > knownEqual; place++) {
-            int start = bounds[2 * rowAt(place)];
-            common = Math.min(common, bounds[2 * rowAt(place) + 1] - start);
-            int differs = Arrays.mismatch(
-                    bytes, first + knownEqual, first + common, bytes, start + knownEqual, start + common);
-            common = differs < 0 ? common : knownEqual + differs;
+        for (int depth = knownEqual; ; depth += Long.BYTES) {
+            long first = word(rowAt(from), depth);
+            long differences = 0;
+            int shortest = Integer.MAX_VALUE;
+            for (int place = from; place < to; place++) {
+                int row = rowAt(place);
+                differences |= word(row, depth) ^ first;
+                shortest = Math.min(shortest, starts[row + 1] - starts[row]);
+            }
+            if (differences != 0 || shortest <= depth + Long.BYTES) {
+                return Math.min(shortest, depth + Long.numberOfLeadingZeros(differences) / Byte.SIZE);
+            }
         }
-        return common;
     }
 
     private long digit(int row, int depth) {
-        int at = bounds[2 * row] + depth;
-        int left = bounds[2 * row + 1] - at;
-        long digit = 0;
-        for (int i = 0; i < DIGIT_BYTES; i++) {
-            digit = digit << Byte.SIZE | (i < left ? bytes[at + i] & 0xff : 0);
-        }
-        return digit << LENGTH_BITS | Math.min(left, DIGIT_BYTES + 1);
+        long digit = word(row, depth) >>> (Long.SIZE - DIGIT_BYTES * Byte.SIZE);
+        return digit << LENGTH_BITS | Math.min(starts[row + 1] - starts[row] - depth, DIGIT_BYTES + 1);
+    }
+
+    private long word(int row, int depth) {
+        return Words.at(bytes, starts[row] + depth, starts[row + 1]);
     }
 }

@@ -8,11 +8,16 @@ import tideline.record.merge.Entries;
 
 /** Walks several cursors as one, and merges the rows that share a key. A tournament tree picks the lowest key. */
 public final class MergedCursor extends Cursor {
+    private static final int HEAD_WORDS = 3;
+
     /** Null once exhausted. */
     private final @Nullable Cursor[] inputs;
 
     /** The input that lost at each node, and the overall winner at 0. Input i is the leaf {@code inputs.length + i}. */
     private final int[] losers;
+
+    /** The first words of each input's key, which decide nearly every match. All ones once it is exhausted. */
+    private final long[] heads;
 
     private final ByteWriter joined = new ByteWriter(256);
     private final ByteWriter reduced = new ByteWriter(256);
@@ -20,8 +25,10 @@ public final class MergedCursor extends Cursor {
     public MergedCursor(List<Cursor> cursors) {
         inputs = new Cursor[Math.max(1, cursors.size())];
         losers = new int[inputs.length];
+        heads = new long[HEAD_WORDS * inputs.length];
         for (int i = 0; i < cursors.size(); i++) {
-            inputs[i] = cursors.get(i).next() ? cursors.get(i) : null;
+            inputs[i] = cursors.get(i);
+            step(i, cursors.get(i));
         }
         losers[0] = play(1);
     }
@@ -56,9 +63,7 @@ public final class MergedCursor extends Cursor {
     /** Steps the winning input, and returns the new winner. */
     private @Nullable Cursor advance(Cursor winning) {
         int winner = losers[0];
-        if (!winning.next()) {
-            inputs[winner] = null;
-        }
+        step(winner, winning);
         for (int node = (inputs.length + winner) / 2; node > 0; node /= 2) {
             int rival = losers[node];
             if (beats(rival, winner)) {
@@ -68,6 +73,18 @@ public final class MergedCursor extends Cursor {
         }
         losers[0] = winner;
         return inputs[winner];
+    }
+
+    private void step(int input, Cursor cursor) {
+        if (cursor.next()) {
+            for (int word = 0; word < HEAD_WORDS; word++) {
+                heads[HEAD_WORDS * input + word] =
+                        Words.at(cursor.bytes(), cursor.keyFrom() + Long.BYTES * word, cursor.stateFrom());
+            }
+        } else {
+            inputs[input] = null;
+            heads[HEAD_WORDS * input] = -1;
+        }
     }
 
     /** Fills in the tree below a node, and returns its winner. */
@@ -83,6 +100,13 @@ public final class MergedCursor extends Cursor {
     }
 
     private boolean beats(int one, int other) {
+        for (int word = 0; word < HEAD_WORDS; word++) {
+            long mine = heads[HEAD_WORDS * one + word];
+            long theirs = heads[HEAD_WORDS * other + word];
+            if (mine != theirs) {
+                return Long.compareUnsigned(mine, theirs) < 0;
+            }
+        }
         Cursor first = inputs[one];
         Cursor second = inputs[other];
         return first != null && (second == null || first.compareKeyTo(second) < 0);

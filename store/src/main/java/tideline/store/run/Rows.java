@@ -2,22 +2,22 @@ package tideline.store.run;
 
 import java.util.Arrays;
 import tideline.clock.ByteWriter;
-import tideline.record.merge.Entries;
 
-/** Rows as they are gathered, on their way to becoming a {@link Run}. */
+/** Rows that come in order, with distinct keys, on their way to becoming a {@link Run}. */
 public final class Rows {
     private final ByteWriter out;
-    private int[] bounds = new int[33];
+    private int[] bounds;
     private int size;
 
-    public Rows(int expectedBytes) {
+    public Rows(int expectedRows, int expectedBytes) {
         out = new ByteWriter(expectedBytes);
+        bounds = new int[2 * expectedRows + 1];
     }
 
     /** Starts a row, whose key is to be written to the result. */
     public ByteWriter startKey() {
         if (2 * size + 3 > bounds.length) {
-            bounds = Arrays.copyOf(bounds, 2 * bounds.length);
+            bounds = Arrays.copyOf(bounds, 2 * bounds.length + 1);
         }
         bounds[2 * size++] = out.size();
         return out;
@@ -29,51 +29,13 @@ public final class Rows {
         return out;
     }
 
-    public void add(Cursor row) {
-        startKey().raw(row.bytes(), row.keyFrom(), row.keySize());
-        startState().raw(row.bytes(), row.stateFrom(), row.stateSize());
-    }
-
     public int sizeBytes() {
         return out.size();
     }
 
-    public void clear() {
-        out.clear();
-        size = 0;
-    }
-
-    /** For rows that were added in order, with distinct keys. */
-    public Run alreadySorted() {
+    /** Hands over the buffers, so no more may be added. */
+    public Run toRun() {
         bounds[2 * size] = out.size();
-        return new Run(out.toBytes(), Arrays.copyOf(bounds, 2 * size + 1));
-    }
-
-    /** Sorts the rows, and merges those that share a key. */
-    public Run fold() {
-        bounds[2 * size] = out.size();
-        byte[] bytes = out.buffer();
-        KeyOrder order = new KeyOrder(bytes, bounds, size);
-        Rows folded = new Rows(out.size());
-        ByteWriter joined = new ByteWriter();
-        for (int place = 0; place < size; place++) {
-            int row = order.rowAt(place);
-            folded.startKey().raw(bytes, bounds[2 * row], bounds[2 * row + 1] - bounds[2 * row]);
-            if (order.hasKeyOfNext(place)) {
-                joined.clear();
-                appendState(row, joined);
-                while (order.hasKeyOfNext(place)) {
-                    appendState(order.rowAt(++place), joined);
-                }
-                Entries.reduce(joined.buffer(), 0, joined.size(), folded.startState());
-            } else {
-                appendState(row, folded.startState());
-            }
-        }
-        return folded.alreadySorted();
-    }
-
-    private void appendState(int row, ByteWriter target) {
-        target.raw(out.buffer(), bounds[2 * row + 1], bounds[2 * row + 2] - bounds[2 * row + 1]);
+        return new Run(out.buffer(), bounds, size);
     }
 }

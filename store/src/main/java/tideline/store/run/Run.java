@@ -12,22 +12,28 @@ public final class Run {
     /** Where each row's key and state start, and then where the last row ends. */
     private final int[] bounds;
 
-    Run(byte[] bytes, int[] bounds) {
+    private final int size;
+
+    Run(byte[] bytes, int[] bounds, int size) {
         this.bytes = bytes;
         this.bounds = bounds;
+        this.size = size;
     }
 
     public static Run merge(List<Run> runs) {
-        Rows rows = new Rows(runs.stream().mapToInt(run -> run.bytes.length).sum());
+        Rows rows = new Rows(
+                runs.stream().mapToInt(Run::size).sum(),
+                runs.stream().mapToInt(run -> run.bounds[2 * run.size]).sum());
         Cursor merged = new MergedCursor(runs.stream().map(Run::cursor).toList());
         while (merged.next()) {
-            rows.add(merged);
+            rows.startKey().raw(merged.bytes(), merged.keyFrom(), merged.keySize());
+            rows.startState().raw(merged.bytes(), merged.stateFrom(), merged.stateSize());
         }
-        return rows.alreadySorted();
+        return rows.toRun();
     }
 
     public int size() {
-        return bounds.length / 2;
+        return size;
     }
 
     public long sizeBytes() {

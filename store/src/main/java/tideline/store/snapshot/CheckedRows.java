@@ -15,7 +15,7 @@ final class CheckedRows extends Cursor {
     private final Iterator<byte[]> pages;
     private final EntryCheck check;
     private final ByteWriter lastKey = new ByteWriter();
-    private Cursor page = new Rows(0).alreadySorted().cursor();
+    private Cursor page = new Rows(0, 0).toRun().cursor();
 
     CheckedRows(List<byte[]> pages, EntryCheck check) {
         this.pages = pages.iterator();

@@ -34,7 +34,6 @@ public final class ChunkMaker implements SnapshotReader {
     private final int pageBytes;
     private final long snapshot = ThreadLocalRandom.current().nextLong();
     private final Queue<CompletableFuture<byte[]>> ready = new ArrayDeque<>();
-    private final Rows page = new Rows(1 << 12);
 
     /** What the receiver lacks of the current row. Entries from {@link #lackingFrom} on are not yet in a page. */
     private final ByteWriter lacking = new ByteWriter();
@@ -84,8 +83,9 @@ public final class ChunkMaker implements SnapshotReader {
 
     private void startRows() {
         Kind kind = lackingFrom < lacking.size() ? Kind.MORE_OF_A_ROW : Kind.ROWS;
-        boolean hasMore = fillPage();
-        Run run = page.alreadySorted();
+        Rows page = new Rows(0, pageBytes + pageBytes / 16);
+        boolean hasMore = fill(page);
+        Run run = page.toRun();
         start(kind, () -> Pages.encode(run));
         if (!hasMore) {
             ByteWriter end = new ByteWriter().fixedLong(highestStamp);
@@ -96,8 +96,7 @@ public final class ChunkMaker implements SnapshotReader {
     }
 
     /** Returns whether there may be more rows. */
-    private boolean fillPage() {
-        page.clear();
+    private boolean fill(Rows page) {
         long seenBytes = 0;
         while (page.sizeBytes() < pageBytes && seenBytes < (long) MAX_SPARSENESS * pageBytes) {
             if (lackingFrom == lacking.size()) {

@@ -21,13 +21,13 @@ final class Pages {
     /** The rows are as yet unchecked. */
     static Run decode(byte[] payload) {
         byte[] raw = Chunk.unpack(payload);
-        Rows rows = new Rows(raw.length);
+        Rows rows = new Rows(0, raw.length);
         for (ByteReader in = new ByteReader(raw); in.remaining() > 0; ) {
             int keySize = in.count(1);
             int stateSize = in.count(1);
             rows.startKey().raw(raw, in.skip(keySize), keySize);
             rows.startState().raw(raw, in.skip(stateSize), stateSize);
         }
-        return rows.alreadySorted();
+        return rows.toRun();
     }
 }
