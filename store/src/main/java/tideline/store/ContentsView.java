@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
@@ -13,12 +14,16 @@ import tideline.record.Merged;
 import tideline.record.merge.RecordState;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.run.Cursor;
+import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 import tideline.store.run.MergedCursor;
 import tideline.store.run.Run;
+import tideline.store.snapshot.RowSource;
 
 /** Reads the disk and the runs on the heap as one. Owns a share of the disk's edition. */
-final class ContentsView implements View {
+final class ContentsView implements RowSource {
+    private static final long RANGE_BYTES = 16 << 20;
+
     private final Contents contents;
     private final List<Run> runs;
     private final List<DiskCursor> cursors = new ArrayList<>();
@@ -61,8 +66,22 @@ final class ContentsView implements View {
         }
     }
 
-    long highestStamp() {
+    @Override
+    public long highestStamp() {
         return contents.applied().highestStamp();
+    }
+
+    @Override
+    public List<KeyRange> ranges() {
+        return KeyRange.between(contents.disk().cuts(RANGE_BYTES));
+    }
+
+    @Override
+    public void readFrom(byte[] key, Consumer<Cursor> reader) {
+        requireOpen();
+        try (DiskCursor onDisk = contents.disk().cursor(key)) {
+            reader.accept(withRuns(onDisk, key));
+        }
     }
 
     RecordState state(Key key) {
@@ -76,10 +95,14 @@ final class ContentsView implements View {
         return new RecordState((onDisk == null ? entries : entries.raw(onDisk)).toBytes());
     }
 
-    Cursor rows(byte[] from) {
+    private Cursor rows(byte[] from) {
         requireOpen();
         DiskCursor onDisk = contents.disk().cursor(from);
         cursors.add(onDisk);
+        return withRuns(onDisk, from);
+    }
+
+    private Cursor withRuns(Cursor onDisk, byte[] from) {
         List<Cursor> inputs = new ArrayList<>(List.of(onDisk));
         runs.forEach(run -> inputs.add(run.cursor(from, null)));
         return runs.isEmpty() ? onDisk : new MergedCursor(inputs);

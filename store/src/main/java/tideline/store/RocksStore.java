@@ -14,7 +14,6 @@ import tideline.record.merge.Origin;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
-import tideline.store.run.Keys;
 import tideline.store.snapshot.ChunkMaker;
 import tideline.store.snapshot.ChunkTaker;
 
@@ -97,9 +96,7 @@ public final class RocksStore implements Store {
         if (tiers.contents().heapBytes() > budget.flushBytes()) {
             tiers.flush();
         }
-        ContentsView view = tiers.view();
-        return new ChunkMaker(
-                view, view.highestStamp(), view.rows(Keys.first()), new Coverage(lineage, base), budget.pageBytes());
+        return new ChunkMaker(tiers.view(), new Coverage(lineage, base), budget.pageBytes());
     }
 
     @Override

@@ -12,7 +12,7 @@ final class TextReader {
     private static final Style[] STYLES = Style.values();
 
     final byte[] text;
-    final Origins origins;
+    Origins origins;
     final Unpacker unpacker;
     private final ByteReader literals;
     private int end;

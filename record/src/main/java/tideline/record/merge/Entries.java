@@ -16,6 +16,8 @@ import tideline.record.Write;
 
 /** Makes and reduces strings of entries inside a caller's buffers, for a store that does so millions of times. */
 public final class Entries {
+    private static final Slice EXISTS = Slice.of("true");
+
     private Entries() {}
 
     /** Appends the entries of one write. */
@@ -36,7 +38,7 @@ public final class Entries {
         }
         if (!setsValue && write.op() != Op.DELETE) {
             Slice.NONE.writeTo(names);
-            Slice.write(new byte[0], values);
+            EXISTS.writeTo(values);
         }
         int kind = kindOf(write.op(), write.merge());
         Tag tag = write.tag();

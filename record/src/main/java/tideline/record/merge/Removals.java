@@ -37,7 +37,8 @@ final class Removals {
             return false;
         }
         Removal probe = new Removal(version.clock(), Long.MAX_VALUE, 0, 0, field);
-        int at = -1 - Collections.binarySearch(needed, probe);
+        int place = Collections.binarySearch(needed, probe);
+        int at = place < 0 ? -1 - place : place;
         if (at == needed.size()) {
             return false;
         }

@@ -2,9 +2,12 @@ package tideline.record.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
+import tideline.record.block.Syntax;
 
 /**
  * A field's name or value, where it lies in an entry: a varint of the length plus one, then the bytes. A lone zero is
@@ -37,6 +40,27 @@ record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
         ByteWriter out = new ByteWriter(text.length() + 10);
         write(text.getBytes(UTF_8), out);
         return new Slice(out.buffer(), 0, out.size());
+    }
+
+    /** The slices that lie side by side in this stretch of bytes, as a version's names and its values do. */
+    List<Slice> parts() {
+        List<Slice> parts = new ArrayList<>();
+        for (ByteReader in = new ByteReader(bytes, from, size()); in.remaining() > 0; ) {
+            parts.add(read(bytes, in));
+        }
+        return parts;
+    }
+
+    /** Whether this is UTF-8, in the one form that {@link #write} gives it. */
+    boolean isLegalName() {
+        return isNone()
+                || (contentSize() == 0
+                        ? bytes[from] == 1
+                        : size() == sizeOf(contentSize()) && Syntax.isUtf8(bytes, contentFrom(), contentSize()));
+    }
+
+    int contentSize() {
+        return to - contentFrom();
     }
 
     boolean isNone() {

@@ -28,7 +28,9 @@ final class Tuning implements AutoCloseable {
                         .setFilterPolicy(filter))
                 .setOptimizeFiltersForHits(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(16)
+                .setLevel0FileNumCompactionTrigger(128)
+                .setMaxBytesForLevelBase(1024 * MIB)
+                .setTargetFileSizeBase(32 * MIB)
                 // These guard the memtable, which is never written; reaching them would only slow an ingest.
                 .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
                 .setLevel0StopWritesTrigger(Integer.MAX_VALUE)

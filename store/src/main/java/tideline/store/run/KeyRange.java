@@ -3,13 +3,14 @@ package tideline.store.run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** @param until exclusive; null for no limit */
 public record KeyRange(byte[] from, byte @Nullable [] until) {
     private static final int SAMPLES_PER_PART = 64;
 
-    /** Ranges that cover every key and hold about as many of the runs' rows each. Some may be empty. */
+    /** Ranges that cover every key and hold about as many of the runs' rows each. */
     public static List<KeyRange> split(List<Run> runs, int parts) {
         long stride = 1 + runs.stream().mapToLong(Run::size).sum() / ((long) parts * SAMPLES_PER_PART);
         List<byte[]> samples = new ArrayList<>();
@@ -21,15 +22,29 @@ public record KeyRange(byte[] from, byte @Nullable [] until) {
             row -= run.size();
         }
         samples.sort(Arrays::compareUnsigned);
+        return between(IntStream.range(1, samples.isEmpty() ? 1 : parts)
+                .mapToObj(part -> samples.get(part * samples.size() / parts))
+                .toList());
+    }
+
+    /** The ranges into which some ascending keys divide all keys. */
+    public static List<KeyRange> between(List<byte[]> cuts) {
         List<KeyRange> ranges = new ArrayList<>();
         byte[] from = Keys.first();
-        for (int part = 1; part < parts && !samples.isEmpty(); part++) {
-            byte[] until = samples.get(part * samples.size() / parts);
-            ranges.add(new KeyRange(from, until));
-            from = until;
+        for (byte[] cut : cuts) {
+            if (Arrays.compareUnsigned(cut, from) > 0) {
+                ranges.add(new KeyRange(from, cut));
+                from = cut;
+            }
         }
         ranges.add(new KeyRange(from, null));
         return ranges;
+    }
+
+    /** Whether a row comes before the end of this range. */
+    public boolean reaches(Cursor row) {
+        return until == null
+                || Arrays.compareUnsigned(row.bytes(), row.keyFrom(), row.stateFrom(), until, 0, until.length) < 0;
     }
 
     /** The rows that some runs have in this range, merged. */

@@ -4,18 +4,18 @@ import java.util.Arrays;
 import tideline.clock.ByteWriter;
 
 /** Rows that come in order, with distinct keys, on their way to becoming a {@link Run}. */
-public final class Rows {
+final class Rows {
     private final ByteWriter out;
     private int[] bounds;
     private int size;
 
-    public Rows(int expectedRows, int expectedBytes) {
+    Rows(int expectedRows, int expectedBytes) {
         out = new ByteWriter(expectedBytes);
         bounds = new int[2 * expectedRows + 1];
     }
 
     /** Starts a row, whose key is to be written to the result. */
-    public ByteWriter startKey() {
+    ByteWriter startKey() {
         if (2 * size + 3 > bounds.length) {
             bounds = Arrays.copyOf(bounds, 2 * bounds.length + 1);
         }
@@ -24,17 +24,13 @@ public final class Rows {
     }
 
     /** Ends the key. The row's entries are to be written to the result. */
-    public ByteWriter startState() {
+    ByteWriter startState() {
         bounds[2 * size - 1] = out.size();
         return out;
     }
 
-    public int sizeBytes() {
-        return out.size();
-    }
-
     /** Hands over the buffers, so no more may be added. */
-    public Run toRun() {
+    Run toRun() {
         bounds[2 * size] = out.size();
         return new Run(out.buffer(), bounds, size);
     }

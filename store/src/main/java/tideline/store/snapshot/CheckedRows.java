@@ -1,45 +1,44 @@
 package tideline.store.snapshot;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
-import tideline.record.merge.EntryCheck;
+import tideline.record.merge.Page;
 import tideline.store.run.Cursor;
 import tideline.store.run.Keys;
-import tideline.store.run.Rows;
 
-/** The rows of consecutive pages from a peer. None is shown until it is proved to be one that we could have made. */
+/** The rows of consecutive pages from a peer, provided that their keys are legal and ascend. */
 final class CheckedRows extends Cursor {
-    private final Iterator<byte[]> pages;
-    private final EntryCheck check;
+    private final Iterator<Page> pages;
     private final ByteWriter lastKey = new ByteWriter();
-    private Cursor page = new Rows(0, 0).toRun().cursor();
+    private byte[] pageBytes = {};
+    private Iterator<Page.Row> rows = Collections.emptyIterator();
 
-    CheckedRows(List<byte[]> pages, EntryCheck check) {
-        this.pages = pages.iterator();
-        this.check = check;
+    CheckedRows(Iterator<Page> pages) {
+        this.pages = pages;
     }
 
     @Override
     public boolean next() {
-        while (!page.next()) {
+        while (!rows.hasNext()) {
             if (!pages.hasNext()) {
                 return false;
             }
-            page = Pages.decode(pages.next()).cursor();
+            Page page = pages.next();
+            pageBytes = page.bytes();
+            rows = page.rows().iterator();
         }
-        byte[] bytes = page.bytes();
-        MalformedException.unless(Keys.isLegal(bytes, page.keyFrom(), page.stateFrom()), "illegal key");
+        Page.Row row = rows.next();
+        MalformedException.unless(Keys.isLegal(pageBytes, row.keyFrom(), row.stateFrom()), "illegal key");
         MalformedException.unless(
-                Arrays.compareUnsigned(lastKey.buffer(), 0, lastKey.size(), bytes, page.keyFrom(), page.stateFrom())
+                Arrays.compareUnsigned(lastKey.buffer(), 0, lastKey.size(), pageBytes, row.keyFrom(), row.stateFrom())
                         < 0,
                 "keys are out of order");
-        check.check(bytes, page.stateFrom(), page.stateSize());
+        show(pageBytes, row.keyFrom(), row.stateFrom(), row.end());
         lastKey.clear();
-        lastKey.raw(bytes, page.keyFrom(), page.keySize());
-        show(bytes, page.keyFrom(), page.stateFrom(), page.keyFrom() + page.rowSize());
+        lastKey.raw(pageBytes, keyFrom(), keySize());
         return true;
     }
 }

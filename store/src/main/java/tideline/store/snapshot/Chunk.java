@@ -1,7 +1,5 @@
 package tideline.store.snapshot;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import java.util.zip.CRC32C;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
@@ -16,13 +14,11 @@ import tideline.clock.MalformedException;
  * @param number counts from 0, so that none is lost or repeated
  */
 record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
-    /** The most that a payload may unpack to. One write always fits. */
-    static final int MAX_RAW_BYTES = 32 << 20;
-
-    private static final int FORMAT = 1;
-    private static final int ZSTD_LEVEL = 1;
+    private static final int FORMAT = 2;
 
     enum Kind {
+        /** The highest stamp, and the map. */
+        START,
         CLOCKS,
         ROWS,
         /** Rows of which the first has the same key as the last of the chunk before. */
@@ -49,25 +45,6 @@ record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
                 .varLong(number)
                 .raw(payload);
         return out.fixedInt(checksum(out.buffer(), out.size())).toBytes();
-    }
-
-    static byte[] pack(ByteWriter raw) {
-        return new ByteWriter()
-                .varLong(raw.size())
-                .raw(Zstd.compress(raw.toBytes(), ZSTD_LEVEL))
-                .toBytes();
-    }
-
-    static byte[] unpack(byte[] payload) {
-        ByteReader in = new ByteReader(payload);
-        byte[] raw = new byte[(int) in.upTo(MAX_RAW_BYTES)];
-        try {
-            long size = Zstd.decompressByteArray(raw, 0, raw.length, payload, in.position(), in.remaining());
-            MalformedException.unless(size == raw.length, "chunk is not the size that it claims");
-            return raw;
-        } catch (ZstdException e) {
-            throw new MalformedException("chunk does not decompress", e);
-        }
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -1,125 +1,90 @@
 package tideline.store.snapshot;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
-import tideline.record.merge.Entries;
 import tideline.store.SnapshotReader;
-import tideline.store.View;
-import tideline.store.run.Cursor;
-import tideline.store.run.Rows;
-import tideline.store.run.Run;
+import tideline.store.run.KeyRange;
 import tideline.store.snapshot.Chunk.Kind;
+import tideline.store.snapshot.Pager.Packed;
 
-/** Trims rows on its caller's thread, and has other cores encode a few pages ahead. */
+/** Has a few threads each read, trim and pack a range of keys, a little ahead of whoever takes the chunks. */
 public final class ChunkMaker implements SnapshotReader {
     private static final int CLOCKS_PER_CHUNK = 10_000;
-    private static final int AHEAD = Math.min(8, Runtime.getRuntime().availableProcessors());
 
-    /** A page ends after this many times its size has been looked at, so that a sparse snapshot shows progress. */
-    private static final int MAX_SPARSENESS = 64;
-
-    private final View view;
-    private final long highestStamp;
-    private final Cursor rows;
+    private final RowSource source;
     private final Coverage base;
     private final int pageBytes;
+    private final Crew crew = new Crew();
     private final long snapshot = ThreadLocalRandom.current().nextLong();
-    private final Queue<CompletableFuture<byte[]>> ready = new ArrayDeque<>();
-
-    /** What the receiver lacks of the current row. Entries from {@link #lackingFrom} on are not yet in a page. */
-    private final ByteWriter lacking = new ByteWriter();
-
-    private int lackingFrom;
-    private List<Clock> clocksLeft;
+    private final Iterator<KeyRange> ranges;
+    private final Queue<CompletableFuture<List<Packed>>> started = new ArrayDeque<>();
+    private final Queue<Packed> ready = new ArrayDeque<>();
     private long chunks;
     private boolean ended;
 
-    /** Takes over the view, whose rows these are. */
-    public ChunkMaker(View view, long highestStamp, Cursor rows, Coverage base, int pageBytes) {
-        this.view = view;
-        this.highestStamp = highestStamp;
-        this.rows = rows;
+    /** Takes over the source. */
+    public ChunkMaker(RowSource source, Coverage base, int pageBytes) {
+        this.source = source;
         this.base = base;
         this.pageBytes = pageBytes;
-        this.clocksLeft = base.clocksMissing(view.applied());
+        this.ranges = source.ranges().iterator();
+        ByteWriter start = new ByteWriter().fixedLong(source.highestStamp());
+        source.applied().writeTo(start);
+        ready.add(new Packed(Kind.START, start.toBytes()));
+        List<Clock> clocks = base.clocksMissing(source.applied());
+        for (int from = 0; from < clocks.size(); from += CLOCKS_PER_CHUNK) {
+            List<Clock> some = clocks.subList(from, Math.min(from + CLOCKS_PER_CHUNK, clocks.size()));
+            ready.add(new Packed(
+                    Kind.CLOCKS, new ByteWriter().list(some, Clock::writeTo).toBytes()));
+        }
     }
 
     @Override
     public ClockMap map() {
-        return view.applied();
+        return source.applied();
     }
 
     @Override
     public byte @Nullable [] nextChunk() {
-        while (!ended && ready.size() < AHEAD) {
-            if (clocksLeft.isEmpty()) {
-                startRows();
-            } else {
-                startClocks();
-            }
+        while (ranges.hasNext() && started.size() <= Crew.SIZE) {
+            KeyRange range = ranges.next();
+            Pager pager = new Pager(base.copy(), pageBytes);
+            started.add(crew.start(() -> pack(range, pager)));
         }
-        return ready.isEmpty() ? null : ready.remove().join();
+        if (ready.isEmpty() && !started.isEmpty()) {
+            // A range that failed stays first in line, so that no later call can pass over it.
+            ready.addAll(Crew.await(started.element()));
+            started.poll();
+        }
+        if (ready.isEmpty() && !ended) {
+            ready.add(new Packed(Kind.END, new byte[0]));
+            ended = true;
+        }
+        Packed next = ready.poll();
+        return next == null ? null : new Chunk(next.kind(), snapshot, chunks++, next.payload()).toBytes();
     }
 
     @Override
     public void close() {
-        view.close();
+        crew.close();
+        source.close();
     }
 
-    private void startClocks() {
-        List<Clock> clocks = clocksLeft.subList(0, Math.min(CLOCKS_PER_CHUNK, clocksLeft.size()));
-        clocksLeft = clocksLeft.subList(clocks.size(), clocksLeft.size());
-        start(Kind.CLOCKS, () -> Chunk.pack(new ByteWriter().list(clocks, Clock::writeTo)));
-    }
-
-    private void startRows() {
-        Kind kind = lackingFrom < lacking.size() ? Kind.MORE_OF_A_ROW : Kind.ROWS;
-        Rows page = new Rows(0, pageBytes + pageBytes / 16);
-        boolean hasMore = fill(page);
-        Run run = page.toRun();
-        start(kind, () -> Pages.encode(run));
-        if (!hasMore) {
-            ByteWriter end = new ByteWriter().fixedLong(highestStamp);
-            map().writeTo(end);
-            start(Kind.END, () -> Chunk.pack(end));
-            ended = true;
-        }
-    }
-
-    /** Returns whether there may be more rows. */
-    private boolean fill(Rows page) {
-        long seenBytes = 0;
-        while (page.sizeBytes() < pageBytes && seenBytes < (long) MAX_SPARSENESS * pageBytes) {
-            if (lackingFrom == lacking.size()) {
-                if (!rows.next()) {
-                    return false;
-                }
-                seenBytes += rows.rowSize();
-                lacking.clear();
-                lackingFrom = 0;
-                Entries.appendLacking(rows.bytes(), rows.stateFrom(), rows.stateSize(), base, lacking);
+    private List<Packed> pack(KeyRange range, Pager pager) {
+        source.readFrom(range.from(), rows -> {
+            while (!crew.isDismissed() && rows.next() && range.reaches(rows)) {
+                pager.add(rows);
             }
-            if (lackingFrom < lacking.size()) {
-                int size = Entries.firstEntries(lacking.buffer(), lackingFrom, lacking.size() - lackingFrom, pageBytes);
-                page.startKey().raw(rows.bytes(), rows.keyFrom(), rows.keySize());
-                page.startState().raw(lacking.buffer(), lackingFrom, size);
-                lackingFrom += size;
-            }
-        }
-        return true;
-    }
-
-    private void start(Kind kind, Supplier<byte[]> payload) {
-        long number = chunks++;
-        ready.add(CompletableFuture.supplyAsync(() -> new Chunk(kind, snapshot, number, payload.get()).toBytes()));
+        });
+        return pager.finish();
     }
 }

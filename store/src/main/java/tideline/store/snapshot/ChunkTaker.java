@@ -3,9 +3,9 @@ package tideline.store.snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import tideline.clock.ByteReader;
@@ -15,20 +15,20 @@ import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
-import tideline.record.merge.EntryCheck;
+import tideline.record.merge.Page;
 import tideline.store.SnapshotInstaller;
 import tideline.store.rocks.Staging;
 import tideline.store.snapshot.Chunk.Kind;
 
 /** Checks chunks as they come, and has other cores turn each few megabytes of them into a staged file. */
 public final class ChunkTaker implements SnapshotInstaller {
-    private static final int FILE_PAYLOAD_BYTES = 8 << 20;
-    private static final int AHEAD = Math.min(8, Runtime.getRuntime().availableProcessors());
+    private static final int FILE_PAYLOAD_BYTES = 4 << 20;
 
     private final ClockMap map;
     private final Lineage lineage;
     private final Staging staging;
     private final LongConsumer install;
+    private final Crew crew = new Crew();
     private final Deque<Job> jobs = new ArrayDeque<>();
     private final List<byte[]> pages = new ArrayList<>();
     private long pagesBytes;
@@ -38,8 +38,7 @@ public final class ChunkTaker implements SnapshotInstaller {
     private boolean ended;
     private boolean closed;
 
-    /** @param done yields the highest stamp in the pages */
-    private record Job(List<byte[]> pages, CompletableFuture<Long> done) {}
+    private record Job(List<byte[]> pages, CompletableFuture<?> done) {}
 
     /**
      * Takes over the staging.
@@ -56,18 +55,18 @@ public final class ChunkTaker implements SnapshotInstaller {
     @Override
     public void add(byte[] bytes) {
         // First, so that a full disk leaves this chunk to be offered again.
-        awaitJobs(AHEAD - 1);
+        awaitJobs(Crew.SIZE);
         Chunk chunk = Chunk.parse(bytes);
         MalformedException.unless(
-                !ended && chunk.number() == chunks && (chunks == 0 || chunk.snapshot() == snapshot),
+                !ended
+                        && chunk.number() == chunks
+                        && (chunk.kind() == Kind.START ? chunks == 0 : chunks > 0 && chunk.snapshot() == snapshot),
                 "chunk is out of place");
         switch (chunk.kind()) {
-            case CLOCKS ->
-                new ByteReader(Chunk.unpack(chunk.payload()))
-                        .list(Clock::readFrom)
-                        .forEach(lineage::add);
+            case START -> start(new ByteReader(chunk.payload()));
+            case CLOCKS -> new ByteReader(chunk.payload()).list(Clock::readFrom).forEach(lineage::add);
             case ROWS, MORE_OF_A_ROW -> addPage(chunk);
-            case END -> end(new ByteReader(Chunk.unpack(chunk.payload())));
+            case END -> end();
         }
         snapshot = chunk.snapshot();
         chunks++;
@@ -84,7 +83,7 @@ public final class ChunkTaker implements SnapshotInstaller {
     public void close() {
         if (!closed) {
             closed = true;
-            jobs.forEach(job -> job.done().exceptionally(_ -> 0L).join());
+            crew.close();
             staging.close();
         }
     }
@@ -98,43 +97,42 @@ public final class ChunkTaker implements SnapshotInstaller {
         pagesBytes += chunk.payload().length;
     }
 
-    private void end(ByteReader in) {
-        long stamp = in.fixedLong();
-        MalformedException.unless(Stamps.isLegal(stamp), "illegal stamp");
+    private void start(ByteReader in) {
+        highestStamp = in.fixedLong();
+        MalformedException.unless(Stamps.isLegal(highestStamp), "illegal stamp");
         MalformedException.unless(ClockMap.readFrom(in).equals(map), "the chunks are another snapshot's");
+    }
+
+    private void end() {
         MalformedException.unless(
                 IntStream.range(0, map.size()).allMatch(i -> lineage.knows(map.clock(i))), "a clock is unknown");
-        highestStamp = Math.max(highestStamp, stamp);
         startFile();
         ended = true;
     }
 
     private void startFile() {
-        jobs.addLast(start(List.copyOf(pages)));
+        jobs.addLast(startJob(List.copyOf(pages)));
         pages.clear();
         pagesBytes = 0;
     }
 
-    private Job start(List<byte[]> filePages) {
-        return new Job(filePages, CompletableFuture.supplyAsync(() -> {
-            EntryCheck check = new EntryCheck(new Coverage(lineage, map));
-            staging.write(new CheckedRows(filePages, check));
-            return check.highestStamp();
-        }));
+    private Job startJob(List<byte[]> packed) {
+        Coverage claimed = new Coverage(lineage, map);
+        Iterator<Page> unpacked = packed.stream()
+                .map(page -> Page.unpack(page, claimed, highestStamp))
+                .iterator();
+        return new Job(packed, crew.run(() -> staging.write(new CheckedRows(unpacked))));
     }
 
     private void awaitJobs(int mayRemain) {
-        if (closed) {
-            throw new IllegalStateException("the installer is closed");
-        }
         while (jobs.size() > mayRemain) {
             Job job = jobs.removeFirst();
             try {
-                highestStamp = Math.max(highestStamp, job.done().join());
-            } catch (CompletionException e) {
+                Crew.await(job.done());
+            } catch (RuntimeException e) {
                 // Its rows must never go missing. If the disk was full it may yet succeed, and otherwise fails again.
-                jobs.addFirst(start(job.pages()));
-                throw e.getCause() instanceof RuntimeException cause ? cause : e;
+                jobs.addFirst(startJob(job.pages()));
+                throw e;
             }
         }
     }

@@ -1,2 +1,2 @@
-/** A snapshot as chunks: the clocks that the receiver may lack, then pages of rows, then an end mark. */
+/** A snapshot as chunks: its map, the clocks that the receiver may lack, pages of rows, and an end mark. */
 package tideline.store.snapshot;

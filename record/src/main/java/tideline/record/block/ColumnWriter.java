@@ -1,0 +1,65 @@
+package tideline.record.block;
+
+import java.util.function.Consumer;
+import tideline.clock.ByteWriter;
+
+/** Lends a block's ways of packing columns to other tables of writes, such as the pages of a snapshot. */
+public final class ColumnWriter {
+    /** How many spare bytes the text must have at its end. */
+    public static final int SLACK = Slice.SLACK;
+
+    private final byte[] text;
+    private final Packer packer;
+    private final ByteWriter literals = new ByteWriter();
+    private TextWriter texts;
+    private long textBytes;
+
+    private ColumnWriter(byte[] text, Packer packer) {
+        this.text = text;
+        this.packer = packer;
+        this.texts = new TextWriter(text, Origins.unknown(0), packer, literals);
+    }
+
+    /** The packed form of whatever {@code columns} writes, for a {@link ColumnReader}. */
+    public static byte[] pack(byte[] text, Consumer<ColumnWriter> columns) {
+        ByteWriter body = new ByteWriter(text.length / 8);
+        try (Packer bodyPacker = new Packer(body);
+                Packer packer = new Packer(new ByteWriter(text.length / 4))) {
+            ColumnWriter writer = new ColumnWriter(text, bodyPacker);
+            columns.accept(writer);
+            packer.out.varLong(writer.literals.size()).varLong(writer.textBytes);
+            packer.bytes(writer.literals.buffer(), writer.literals.size());
+            return packer.out.raw(body.buffer(), 0, body.size()).toBytes();
+        }
+    }
+
+    /** Names a stretch of the text. */
+    public static long slice(int offset, int length) {
+        return Slice.of(offset, length);
+    }
+
+    /** For counts and other odds and ends between the columns. */
+    public ByteWriter plain() {
+        return packer.out;
+    }
+
+    /** Says who made each row and when, which later series and texts use as clues. */
+    public void origins(int writers, int[] writerOfRow, long[] millisOfRow) {
+        texts = new TextWriter(text, new Origins(writers, writerOfRow, millisOfRow), packer, literals);
+    }
+
+    public void numbers(long[] values) {
+        packer.numbers(values);
+    }
+
+    /** @param rows the row that each number comes from */
+    public void series(long[] values, int[] rows) {
+        Series.write(values, rows, texts.origins, packer);
+    }
+
+    /** @param rows the row that each slice comes from */
+    public void texts(long[] slices, int[] rows) {
+        textBytes += Slice.totalLength(slices);
+        texts.write(slices, rows);
+    }
+}

@@ -1,0 +1,48 @@
+package tideline.store.snapshot;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ByteWriter;
+import tideline.clock.Coverage;
+import tideline.record.merge.Entries;
+import tideline.record.merge.Page;
+import tideline.store.run.Cursor;
+import tideline.store.snapshot.Chunk.Kind;
+
+/** Trims rows to what a receiver lacks, and packs them into pages. A row that outgrows a page goes on in the next. */
+final class Pager {
+    record Packed(Kind kind, byte[] payload) {}
+
+    private final Coverage base;
+    private final int pageBytes;
+    private final List<Packed> packed = new ArrayList<>();
+    private final ByteWriter lacking = new ByteWriter();
+    private Page page = new Page(0);
+    private Kind kind = Kind.ROWS;
+
+    Pager(Coverage base, int pageBytes) {
+        this.base = base;
+        this.pageBytes = pageBytes;
+    }
+
+    void add(Cursor row) {
+        lacking.clear();
+        Entries.appendLacking(row.bytes(), row.stateFrom(), row.stateSize(), base, lacking);
+        for (int from = 0; from < lacking.size(); ) {
+            if (page.sizeBytes() >= pageBytes) {
+                packed.add(new Packed(kind, page.pack()));
+                page = new Page(pageBytes + pageBytes / 16);
+                kind = from == 0 ? Kind.ROWS : Kind.MORE_OF_A_ROW;
+            }
+            int size = Entries.firstEntries(lacking.buffer(), from, lacking.size() - from, pageBytes);
+            page.add(row.bytes(), row.keyFrom(), row.keySize(), lacking.buffer(), from, size);
+            from += size;
+        }
+    }
+
+    /** At least one page, if only an empty one, so that a sparse snapshot still shows progress. */
+    List<Packed> finish() {
+        packed.add(new Packed(kind, page.pack()));
+        return packed;
+    }
+}

@@ -1,0 +1,18 @@
+package tideline.store.snapshot;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tideline.store.View;
+import tideline.store.run.Cursor;
+import tideline.store.run.KeyRange;
+
+/** A view that also shows its rows as they are stored, removals and all. */
+public interface RowSource extends View {
+    long highestStamp();
+
+    /** Ranges of some megabytes each that cover every key, in order. */
+    List<KeyRange> ranges();
+
+    /** Lends a cursor that starts at a key. Several threads may do so at once. */
+    void readFrom(byte[] key, Consumer<Cursor> reader);
+}
