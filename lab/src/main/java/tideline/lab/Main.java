@@ -4,6 +4,7 @@ import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
+import tideline.lab.bench.BenchCommand;
 import tideline.lab.demo.DemoCommand;
 import tideline.lab.rig.RigCommand;
 
@@ -11,7 +12,7 @@ import tideline.lab.rig.RigCommand;
 @Command(
         name = "tideline",
         mixinStandardHelpOptions = true,
-        subcommands = {DemoCommand.class, RigCommand.class})
+        subcommands = {BenchCommand.class, DemoCommand.class, RigCommand.class})
 public final class Main {
     private Main() {}
 

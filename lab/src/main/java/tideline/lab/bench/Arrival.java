@@ -1,0 +1,55 @@
+package tideline.lab.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * One train's way from a restored link to {@code current}.
+ *
+ * @param firstWriteSeconds until it had logged the first write from its depot; NaN if all came by snapshot
+ * @param received its status's counters at the end
+ */
+record Arrival(
+        double seconds,
+        double firstWriteSeconds,
+        long linkBytes,
+        JsonNode received,
+        double cpuSeconds,
+        long peakMegabytes) {
+
+    private static final Duration GIVE_UP = Duration.ofHours(1);
+
+    /** Restores the link and watches. The train's word that it is current is tested at once. */
+    static Arrival watch(Site site, Train train, Duration poll) throws IOException, InterruptedException {
+        Meter meter = new Meter(train.replica());
+        long bytesBefore = train.linkBytes();
+        Stopwatch watch = new Stopwatch();
+        train.link().heal();
+        double firstWriteSeconds = Double.NaN;
+        while (true) {
+            JsonNode status = train.api().status();
+            JsonNode received = status.path("received");
+            long writes = received.path("writes").asLong();
+            long bytes = train.linkBytes() - bytesBefore;
+            double seconds = watch.seconds();
+            if (writes > 0 && Double.isNaN(firstWriteSeconds)) {
+                firstWriteSeconds = seconds;
+            }
+            String state = status.path("state").asText();
+            if (state.equals("current")) {
+                double cpuSeconds = meter.cpuSeconds();
+                site.expected().checkEndOfHistory(train.api());
+                return new Arrival(seconds, firstWriteSeconds, bytes, received, cpuSeconds, meter.peakMegabytes());
+            }
+            WrongResult.unless(seconds < GIVE_UP.toSeconds(), "%s never became current", status);
+            Progress.update(
+                    "%s is %s: %,d writes, %,d bytes", status.path("name").asText(), state, writes, bytes);
+            Thread.sleep(poll);
+        }
+    }
+
+    long count(String counter) {
+        return received.path(counter).asLong();
+    }
+}

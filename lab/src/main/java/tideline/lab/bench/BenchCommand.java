@@ -1,0 +1,22 @@
+package tideline.lab.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code bin/tideline bench}. */
+@Command(
+        name = "bench",
+        mixinStandardHelpOptions = true,
+        description = "Measures real replicas, with fsync and TLS. Each benchmark checks the data, shows progress on"
+                + " stderr, and ends with one line of JSON.",
+        subcommands = {
+            CatchUpBench.class,
+            VerdictsBench.class,
+            StormBench.class,
+            RestartsBench.class,
+            SnapshotBench.class,
+            SteadyBench.class,
+            LocalWritesBench.class,
+            ResidueBench.class,
+            TarantoolBench.class
+        })
+public final class BenchCommand {}

@@ -1,0 +1,84 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tideline.lab.fleet.ReplicaProcess;
+
+@Command(name = "catch-up", description = "Times trains that return to a backlog of 2,400 writers' writes.")
+final class CatchUpBench extends Benchmark {
+    /** How long a train that is about to fall off the log has left: 5 h 58 min against 6 h. */
+    private static final int MARGIN_SECONDS = 120;
+
+    @Option(names = "--writes", description = "The backlog. Ten minutes are 18 million.")
+    private long writes = 18_000_000;
+
+    @Option(names = "--trains", description = "How many return together, each confined to four cores.")
+    private int trains = 1;
+
+    @Option(
+            names = "--held",
+            description = "Writes from before the outage. Default: a tenth of the backlog, up to 9 million.",
+            showDefaultValue = Visibility.NEVER)
+    private long held = -1;
+
+    @Option(names = "--preload", description = "Every asset exists from the start.")
+    private boolean preload;
+
+    @Option(names = "--full-log", description = "The log's retention is two minutes more than the outage.")
+    private boolean fullLog;
+
+    @Mixin
+    private final LinkOptions link = new LinkOptions();
+
+    @Override
+    void measure(Site site, Report report) throws IOException, InterruptedException {
+        report.put("writes", writes).put("trains", trains);
+        ReplicaProcess depot = prepare(site);
+        Homecoming homecoming = new Homecoming(site, depot, trains, link.shape());
+        long oldestBefore = oldestTicks(depot);
+        homecoming.writeOffline(writes, report);
+        homecoming.run(report, () -> {});
+        long shipped = homecoming.total("writes");
+        WrongResult.unless(homecoming.total("snapshots") == 0, "a gap that the log covers got a snapshot");
+        WrongResult.unless(shipped >= writes * trains, "current after only %d writes", shipped);
+        report.put("writes_per_second", writes * trains / homecoming.seconds());
+        report.put("first_write_seconds", homecoming.worst(Arrival::firstWriteSeconds));
+        report.put("link_bytes_per_write", (double) homecoming.linkBytes() / shipped);
+        link.reportTo(report, homecoming.seconds(), homecoming.linkBytes() / trains);
+        if (fullLog) {
+            report.put("writes_truncated_meanwhile", oldestTicks(depot) - oldestBefore);
+        }
+        Agreement.check(site, site.replicas(), report);
+    }
+
+    private ReplicaProcess prepare(Site site) throws IOException, InterruptedException {
+        long before = held < 0 ? Math.clamp(writes / 10, 1, 9_000_000) : held;
+        long leftMillis;
+        try (Past past = new Past(site, before + writes)) {
+            if (preload) {
+                past.preload();
+            }
+            past.logged(before);
+            past.leaveWith(Homecoming.names(trains));
+            leftMillis = past.nowMillis();
+            past.logged(writes);
+        }
+        // The outage has grown by however long it took to prepare.
+        long outageSeconds = (System.currentTimeMillis() - leftMillis) / 1000;
+        long retentionSeconds = outageSeconds + (fullLog ? MARGIN_SECONDS : 6 * 3600);
+        return site.depot(Past.DEPOT, "--log-retention", retentionSeconds + "s");
+    }
+
+    private static long oldestTicks(ReplicaProcess depot) throws IOException, InterruptedException {
+        return depot.api()
+                .get("/v1/clocks")
+                .json()
+                .path("oldest")
+                .valueStream()
+                .mapToLong(tag -> Long.parseLong(tag.asText().replaceFirst(".*:", "")))
+                .sum();
+    }
+}

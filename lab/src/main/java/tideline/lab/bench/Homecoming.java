@@ -1,0 +1,152 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.fleet.Shape;
+import tideline.lab.workload.Workload;
+
+/** Trains return to a prepared depot, all at once, while it takes the fleet's writes and their own clients work. */
+final class Homecoming {
+    private static final Duration WARM_UP = Duration.ofSeconds(4);
+    private static final int OFFLINE_BATCH = 500;
+
+    /** Something else that happens from the moment the links are restored. The run waits for it too. */
+    interface Meanwhile {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final Site site;
+    private final ReplicaProcess depot;
+    private final List<Train> trains = new ArrayList<>();
+    private final List<Clients> crews = new ArrayList<>();
+    private final CountDownLatch allCurrent = new CountDownLatch(1);
+    private List<Arrival> arrivals = List.of();
+    private double depotCpuSeconds;
+    private double depotBusyCores;
+
+    /** Starts the replicas, with their links cut. */
+    Homecoming(Site site, ReplicaProcess depot, int trainCount, Shape link) throws IOException, InterruptedException {
+        this.site = site;
+        this.depot = depot;
+        for (int number = 0; number < trainCount; number++) {
+            Train train = site.train(number, depot);
+            train.link().shape(link);
+            trains.add(train);
+            crews.add(new Clients(site, train.api(), 1 + number, 1));
+        }
+        Progress.say("starting a depot and %d trains", trainCount);
+        Parallel.forEach(site.replicas(), ReplicaProcess::start);
+    }
+
+    static List<String> names(int trainCount) {
+        return IntStream.range(0, trainCount).mapToObj(Train::nameOf).toList();
+    }
+
+    List<Train> trains() {
+        return trains;
+    }
+
+    /** Has each train make as many writes as one of the busiest writers would have while the fleet made so many. */
+    void writeOffline(long fleetWrites, Report report) throws IOException, InterruptedException {
+        long each = Math.round(fleetWrites * Workload.shareOf(0, Workload.WRITERS));
+        Parallel.forEach(crews, crew -> {
+            for (long left = each; left > 0; left -= OFFLINE_BATCH) {
+                crew.send(crew.next((int) Math.min(left, OFFLINE_BATCH)));
+            }
+        });
+        report.put("own_backlog", each);
+    }
+
+    /** Restores the links, and returns once every train is current and writes have stopped. */
+    void run(Report report, Meanwhile meanwhile) throws IOException, InterruptedException {
+        site.awaitIdle();
+        System.gc(); // Or the garbage of the preparation would show up in the clients' latencies.
+        try (Paced fleet = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate());
+                Crew crew = new Crew(site, crews.getFirst())) {
+            Thread.sleep(WARM_UP.dividedBy(2));
+            Meter before = new Meter(depot);
+            Thread.sleep(WARM_UP.dividedBy(2));
+            depotBusyCores = before.cores();
+            fleet.latencies().reset();
+            crew.startTiming();
+            double safeSeconds = restoreLinks(meanwhile);
+            report.put("seconds", seconds()).put("own_backlog_safe_seconds", safeSeconds);
+            crew.reportTo(report);
+            fleet.latencies().reportTo(report, "depot_batch");
+        }
+        report.put("depot_cpu_seconds", depotCpuSeconds).put("depot_cores_before", depotBusyCores);
+        report.put("depot_peak_mb", new Meter(depot).peakMegabytes());
+        report.put("train_cpu_seconds", worst(Arrival::cpuSeconds)).put("train_peak_mb", worst(Arrival::peakMegabytes));
+        report.put("snapshots", total("snapshots")).put("duplicates", total("duplicates"));
+    }
+
+    boolean allAreCurrent() {
+        return allCurrent.getCount() == 0;
+    }
+
+    void awaitAllCurrent() throws InterruptedException {
+        allCurrent.await();
+    }
+
+    /** Until the last train was current. */
+    double seconds() {
+        return worst(Arrival::seconds);
+    }
+
+    /** All that the depot spent until then, the fleet's writes included. */
+    double depotCpuSeconds() {
+        return depotCpuSeconds;
+    }
+
+    long linkBytes() {
+        return arrivals.stream().mapToLong(Arrival::linkBytes).sum();
+    }
+
+    /** The sum of one of the trains' counters of what they received. */
+    long total(String counter) {
+        return arrivals.stream().mapToLong(arrival -> arrival.count(counter)).sum();
+    }
+
+    double worst(ToDoubleFunction<Arrival> figure) {
+        return arrivals.stream().mapToDouble(figure).max().orElseThrow();
+    }
+
+    /** Returns how long the first train's own backlog took to be safe. */
+    private double restoreLinks(Meanwhile meanwhile) throws IOException, InterruptedException {
+        Progress.say("restoring the links");
+        Duration poll = Duration.ofMillis(trains.size() == 1 ? 20 : 100);
+        Meter meter = new Meter(depot);
+        FutureTask<Double> safe = start(this::timeUntilSafe);
+        FutureTask<Boolean> other = start(() -> {
+            meanwhile.run();
+            return true;
+        });
+        arrivals = Parallel.map(trains, train -> Arrival.watch(site, train, poll));
+        depotCpuSeconds = meter.cpuSeconds();
+        Progress.say("all are current after %.2f s", seconds());
+        allCurrent.countDown();
+        Parallel.await(other);
+        return Parallel.await(safe);
+    }
+
+    /** A peer takes a writer's writes in order, so once it has a new one it has the backlog. NaN if that took too long. */
+    private double timeUntilSafe() throws IOException, InterruptedException {
+        Stopwatch watch = new Stopwatch();
+        Clients crew = crews.getFirst();
+        return crew.send(crew.next(1).getFirst(), "&wait_for=peer&timeout=100s") == 200 ? watch.seconds() : Double.NaN;
+    }
+
+    private static <R> FutureTask<R> start(Callable<R> work) {
+        FutureTask<R> task = new FutureTask<>(work);
+        Thread.ofPlatform().daemon().start(task);
+        return task;
+    }
+}

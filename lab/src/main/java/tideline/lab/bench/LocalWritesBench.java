@@ -1,0 +1,59 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tideline.lab.fleet.ReplicaProcess;
+
+@Command(name = "local-writes", description = "Measures how fast one replica takes batches, and then single requests.")
+final class LocalWritesBench extends Benchmark {
+    private static final int BATCH = 1_000;
+    private static final int BATCH_CLIENTS = 8;
+    private static final int WARM_UP_SECONDS = 3;
+
+    @Option(names = "--seconds", description = "How long each kind is timed.")
+    private int seconds = 10;
+
+    @Option(names = "--clients", description = "How many send single requests, each waiting for its last answer.")
+    private int clientCount = 64;
+
+    @Override
+    void measure(Site site, Report report) throws IOException, InterruptedException {
+        ReplicaProcess depot = site.depot(Past.DEPOT);
+        Train train = site.train(0, depot);
+        train.link().heal();
+        Parallel.forEach(List.of(depot, train.replica()), ReplicaProcess::start);
+        List<Clients> clients = IntStream.range(0, clientCount + BATCH_CLIENTS)
+                .mapToObj(group -> new Clients(site, train.api(), group, 10))
+                .toList();
+
+        Progress.say("sending batches to a train on four cores");
+        Latencies batches = flatOut(clients.subList(0, BATCH_CLIENTS), each -> each.send(each.next(BATCH)));
+        report.put("batched_writes_per_second", batches.count() * BATCH / seconds);
+        batches.reportTo(report, "batch");
+
+        Progress.say("sending single requests");
+        List<Clients> rest = clients.subList(BATCH_CLIENTS, clients.size());
+        Latencies singles = flatOut(rest, each -> each.send(each.next(1).getFirst(), ""));
+        report.put("clients", clientCount).put("single_writes_per_second", singles.count() / seconds);
+        singles.reportTo(report, "single");
+        Agreement.check(site, List.of(depot, train.replica()), report);
+    }
+
+    private Latencies flatOut(List<Clients> clients, Parallel.Action<Clients> call)
+            throws IOException, InterruptedException {
+        Latencies latencies = new Latencies();
+        Stopwatch watch = new Stopwatch();
+        Parallel.forEach(clients, each -> {
+            for (double sent; (sent = watch.seconds()) < WARM_UP_SECONDS + seconds; ) {
+                call.apply(each);
+                if (sent >= WARM_UP_SECONDS) {
+                    latencies.record(watch.seconds() - sent);
+                }
+            }
+        });
+        return latencies;
+    }
+}

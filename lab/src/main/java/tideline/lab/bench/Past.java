@@ -1,0 +1,158 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Stamps;
+import tideline.clock.Tag;
+import tideline.lab.workload.History;
+import tideline.lab.workload.Preload;
+import tideline.lab.workload.RecordShape;
+import tideline.lab.workload.Workload;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+
+/**
+ * Lives through hours of a depot's past in seconds, by handing a fleet's history straight to its log and store.
+ *
+ * <p>It leaves what a running depot would have: arrival times at 30,000 writes a second up to the present, in blocks of
+ * the size that repacking makes. The small blocks of a live log's end come from the writes that then go on.
+ */
+final class Past implements AutoCloseable {
+    static final String DEPOT = "depot-0";
+
+    private static final int STRETCHES_AHEAD = Runtime.getRuntime().availableProcessors();
+
+    private record Encoded(List<Block> blocks, List<Write> sampled, long arrivalMillis) {}
+
+    private final Site site;
+    private final Lineage lineage = new Lineage();
+    private final History history;
+    private final int stretchWrites;
+    private final PreparedFolder folder;
+    private final Queue<Future<Encoded>> encoding = new ArrayDeque<>();
+
+    /** @param writes how many there will be, so that the last of them can arrive about now */
+    Past(Site site, long writes) throws IOException {
+        this.site = site;
+        long startMillis = System.currentTimeMillis() - writes * 1000 / Workload.WRITES_PER_SECOND;
+        this.history = new History(site.workload(), Workload.WRITERS, lineage, startMillis);
+        this.stretchWrites = site.workload().shape() == RecordShape.LARGE_BODIES ? 200 : 60_000;
+        this.folder = new PreparedFolder(site.folderOf(DEPOT), DEPOT, lineage);
+    }
+
+    long nowMillis() {
+        return history.nowMillis();
+    }
+
+    /** For carrying on where the past ends. */
+    History history() {
+        return history;
+    }
+
+    Lineage lineage() {
+        return lineage;
+    }
+
+    /** All that the depot holds so far. */
+    ClockMap map() {
+        return folder.map();
+    }
+
+    /** Loads every asset, so long ago that the log no longer has it. */
+    void preload() throws IOException, InterruptedException {
+        Preload preload = new Preload(site.workload(), lineage, history.nowMillis() - 1000);
+        int[] next = {0};
+        run(site.workload().assets(), false, count -> preload.assets((next[0] += count) - count, count));
+    }
+
+    /** Writes that are still in the log. */
+    void logged(long writes) throws IOException, InterruptedException {
+        run(writes, true, history::next);
+    }
+
+    /** Writes that the log has since dropped. */
+    void truncated(long writes) throws IOException, InterruptedException {
+        run(writes, false, history::next);
+    }
+
+    void restartEveryWriter(int times) throws IOException, InterruptedException {
+        for (int i = 0; i < times; i++) {
+            submit(history.restartEveryWriter(), true);
+            Progress.update("restarted every writer %,d times", i);
+        }
+        drain(0, true);
+    }
+
+    /** The only write of a writer that is never heard of again. */
+    void oneWriteBy(String writer) throws IOException, InterruptedException {
+        Clock clock = new Clock(site.workload().seed(), writer, List.of());
+        lineage.add(clock);
+        long stamp = Stamps.next(0, history.nowMillis());
+        Key key = new Key("probes", writer);
+        Write write = new Write(new Tag(clock.id(), 1), stamp, Op.PUT, Merge.LATEST, key, List.of(), List.of());
+        // Among other writes, since repacking would not have left it a block of its own.
+        Supplier<List<Write>> others = history.next(stretchWrites);
+        submit(() -> Stream.concat(others.get().stream(), Stream.of(write)).toList(), true);
+        drain(0, true);
+    }
+
+    /** Gives these trains all that the depot holds so far, as if they had been linked until this moment. */
+    void leaveWith(List<String> trains) throws IOException, InterruptedException {
+        folder.copyTo(trains.stream().map(site::folderOf).toList());
+    }
+
+    @Override
+    public void close() throws IOException {
+        folder.close();
+    }
+
+    private void run(long writes, boolean logged, IntFunction<Supplier<List<Write>>> stretches)
+            throws IOException, InterruptedException {
+        for (long done = 0; done < writes; done += stretchWrites) {
+            submit(stretches.apply((int) Math.min(stretchWrites, writes - done)), logged);
+            Progress.update("prepared %,d of %,d writes", done, writes);
+        }
+        drain(0, logged);
+        if (!logged) {
+            folder.cutLog();
+        }
+    }
+
+    private void submit(Supplier<List<Write>> stretch, boolean logged) throws IOException, InterruptedException {
+        long arrivalMillis = history.nowMillis();
+        encoding.add(CompletableFuture.supplyAsync(() -> encode(stretch.get(), arrivalMillis)));
+        drain(STRETCHES_AHEAD, logged);
+    }
+
+    private Encoded encode(List<Write> writes, long arrivalMillis) {
+        List<Write> sampled = writes.stream()
+                .filter(write -> site.expected().samples(write.key()))
+                .toList();
+        return new Encoded(Blocks.encode(writes, lineage), sampled, arrivalMillis);
+    }
+
+    private void drain(int downTo, boolean logged) throws IOException, InterruptedException {
+        while (encoding.size() > downTo) {
+            Encoded next = Parallel.await(encoding.remove());
+            next.sampled().forEach(site.expected()::prepared);
+            if (logged) {
+                folder.log(next.blocks(), next.arrivalMillis());
+            }
+            folder.apply(next.blocks());
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package tideline.lab.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tideline.clock.ClockMap;
+import tideline.lab.fleet.Direction;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.workload.Workload;
+
+@Command(
+        name = "restarts",
+        description = "Measures the handshake after every one of 2,400 writers has restarted often.")
+final class RestartsBench extends Benchmark {
+    /** In every run, so that ticks are as long to write down whatever the number of restarts. */
+    private static final int WRITES_SINCE = 1_800_000;
+
+    private static final int WARM_UP_HANDSHAKES = 200;
+    private static final int TIMED_HANDSHAKES = 200;
+
+    @Option(names = "--restarts", description = "How often each writer has restarted.")
+    private int restarts = 1_000;
+
+    @Override
+    void measure(Site site, Report report) throws IOException, InterruptedException {
+        report.put("restarts", restarts);
+        ClockMap held;
+        try (Past past = new Past(site, (restarts + 1L) * Workload.WRITERS + WRITES_SINCE)) {
+            past.restartEveryWriter(restarts + 1);
+            past.logged(WRITES_SINCE);
+            past.leaveWith(Homecoming.names(1));
+            held = past.map();
+            report.put("clocks", past.lineage().size());
+        }
+        ReplicaProcess depot = site.depot(Past.DEPOT);
+        Train train = site.train(0, depot);
+        Stopwatch watch = new Stopwatch();
+        Parallel.forEach(site.replicas(), ReplicaProcess::start);
+        report.put("start_seconds", watch.seconds());
+        site.awaitIdle();
+        countBytes(train, report);
+        System.gc();
+        try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {
+            shakeHands(site, depot, held, WARM_UP_HANDSHAKES);
+            Latencies latencies = shakeHands(site, depot, held, TIMED_HANDSHAKES);
+            latencies.reportTo(report.put("dial_to_verdict_p50_ms", latencies.millisAt(50)), "dial_to_verdict");
+        }
+        report.put("depot_peak_mb", new Meter(depot).peakMegabytes());
+        Agreement.check(site, site.replicas(), report);
+    }
+
+    /** Nothing is missing, so all that crosses a real train's link is TLS, handshake and verdicts. */
+    private static void countBytes(Train train, Report report) throws IOException, InterruptedException {
+        train.link().heal();
+        Agreement.awaitReadable(train.api(), "current");
+        Thread.sleep(500); // The verdicts may follow the moment at which it knows that it is current.
+        JsonNode status = train.api().status();
+        report.put("map_entries", status.path("clock_map_entries").asLong());
+        report.put("bytes_to_depot", train.link().bytes(Direction.OUT));
+        report.put("bytes_to_train", train.link().bytes(Direction.BACK));
+    }
+
+    private static Latencies shakeHands(Site site, ReplicaProcess depot, ClockMap held, int times)
+            throws IOException, InterruptedException {
+        Latencies latencies = new Latencies();
+        for (int i = 0; i < times; i++) {
+            try (StandIn train = new StandIn(site, "stand-in-" + i)) {
+                Stopwatch watch = new Stopwatch();
+                train.link(depot, held);
+                train.ask(held);
+                latencies.record(watch.seconds());
+            }
+            Progress.update("%d handshakes", i);
+        }
+        return latencies;
+    }
+}

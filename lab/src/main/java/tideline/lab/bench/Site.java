@@ -1,0 +1,155 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.lab.fleet.Folders;
+import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.workload.Workload;
+import tideline.server.certs.Authority;
+import tideline.sync.Role;
+
+/** One run's scratch folder, certificates, replicas and links. Closing it leaves nothing behind. */
+final class Site implements AutoCloseable {
+
+    private static final int TRAIN_CORES = 4;
+
+    private final Path root;
+    private final Workload workload;
+    private final int rate;
+    private final @Nullable Path profile;
+    private final Authority authority;
+    private final Expected expected;
+    private final List<ReplicaProcess> replicas = new ArrayList<>();
+    private final List<LinkProxy> links = new ArrayList<>();
+
+    Site(Path parent, Workload workload, int rate, @Nullable Path profile)
+            throws IOException, GeneralSecurityException {
+        this.root = Files.createTempDirectory(Files.createDirectories(parent), "tideline-bench-");
+        this.workload = workload;
+        this.rate = rate;
+        this.profile = profile == null ? null : Files.createDirectories(profile).toAbsolutePath();
+        this.authority = Authority.create(root.resolve("certs"), "bench");
+        this.expected = new Expected(workload);
+    }
+
+    /** A train has four cores: the machine's last four, or the four before them, and so on, but never the first four. */
+    static String coresOfTrain(int number) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int first = cores - TRAIN_CORES * (1 + number % Math.max(1, cores / TRAIN_CORES - 1));
+        return Math.max(0, first) + "-" + (first + TRAIN_CORES - 1);
+    }
+
+    Workload workload() {
+        return workload;
+    }
+
+    /** The writes a second that go on during the measurement. */
+    int rate() {
+        return rate;
+    }
+
+    Expected expected() {
+        return expected;
+    }
+
+    Path folderOf(String name) {
+        return root.resolve(name);
+    }
+
+    Path certify(String name) throws IOException {
+        try {
+            return authority.issue(name, List.of(), Duration.ofDays(1));
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot issue a certificate to " + name, e);
+        }
+    }
+
+    /** Not yet started. */
+    ReplicaProcess depot(String name, String... flags) throws IOException {
+        return add(spec(name, Role.DEPOT).withFlags(flags));
+    }
+
+    /** Not yet started, and its link is cut. */
+    Train train(int number, ReplicaProcess depot, String... flags) throws IOException {
+        return trainOn(coresOfTrain(number), number, depot, flags);
+    }
+
+    /** As {@link #train}, but on the cores that no other train uses, where a storm of them cannot starve it. */
+    Train trainBesideDepot(int number, ReplicaProcess depot) throws IOException {
+        return trainOn("0-" + (TRAIN_CORES - 1), number, depot);
+    }
+
+    List<ReplicaProcess> replicas() {
+        return List.copyOf(replicas);
+    }
+
+    /** Waits until the replicas have finished any compaction that their preparation left, which is not under test. */
+    void awaitIdle() throws IOException, InterruptedException {
+        Parallel.forEach(replicas.stream().filter(ReplicaProcess::isRunning).toList(), replica -> {
+            Meter meter;
+            do {
+                Progress.update("waiting for %s to go idle", replica.spec().name());
+                meter = new Meter(replica);
+                Thread.sleep(500);
+            } while (meter.cores() > 0.5);
+        });
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (ReplicaProcess replica : replicas) {
+            if (profile != null) {
+                keepProfile(replica, profile);
+            }
+            replica.close();
+        }
+        for (LinkProxy link : links) {
+            link.close();
+        }
+        Folders.delete(root);
+    }
+
+    private Train trainOn(String cores, int number, ReplicaProcess depot, String... flags) throws IOException {
+        LinkProxy link = LinkProxy.to(depot.spec().link());
+        links.add(link);
+        link.cut();
+        ReplicaSpec spec = spec(Train.nameOf(number), Role.TRAIN).withPeers(List.of(link.address()));
+        return new Train(number, add(spec.withFlags(flags).withCores(cores)), link);
+    }
+
+    private ReplicaSpec spec(String name, Role role) throws IOException {
+        ReplicaSpec spec = ReplicaSpec.loopback(name, role, folderOf(name))
+                .withFlags("--tls", certify(name).toString());
+        return profile == null
+                ? spec
+                : spec.withJavaOptions(
+                        "-XX:StartFlightRecording=settings=profile,filename=" + profile.resolve(name + ".jfr"));
+    }
+
+    private ReplicaProcess add(ReplicaSpec spec) {
+        replicas.add(new ReplicaProcess(spec));
+        return replicas.getLast();
+    }
+
+    private static void keepProfile(ReplicaProcess replica, Path folder) throws IOException {
+        if (replica.isRunning()) {
+            // The recording is written as the process shuts down.
+            ProcessHandle process = replica.handle();
+            process.destroy();
+            process.onExit().join();
+        }
+        Path log = replica.spec().logFile();
+        if (Files.exists(log)) {
+            Files.copy(log, folder.resolve(log.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tideline.lab.fleet.ReplicaProcess;
+
+@Command(name = "snapshot", description = "Times trains that return after the log has dropped what they missed.")
+final class SnapshotBench extends Benchmark {
+    /** A snapshot reads none of the log, so only its last moments are prepared. */
+    private static final int LOGGED_WRITES = 60_000;
+
+    @Option(names = "--writes", description = "The writes missed. Nine hours are 972 million.")
+    private long writes = 97_200_000;
+
+    @Option(names = "--trains", description = "How many return together.")
+    private int trains = 1;
+
+    @Option(names = "--empty", description = "The trains have empty disks, so the snapshot is a full one.")
+    private boolean empty;
+
+    @Option(names = "--cuts", description = "How often to break the first train's connection on the way.")
+    private int cuts;
+
+    @Option(names = "--cut-every", description = "Megabytes between those cuts.")
+    private int cutEveryMegabytes = 20;
+
+    @Mixin
+    private final LinkOptions link = new LinkOptions();
+
+    private int cutsMade;
+
+    @Override
+    void measure(Site site, Report report) throws IOException, InterruptedException {
+        report.put("writes", writes).put("trains", trains).put("empty", empty);
+        prepare(site);
+        ReplicaProcess depot = site.depot(Past.DEPOT);
+        Homecoming homecoming = new Homecoming(site, depot, trains, link.shape());
+        homecoming.writeOffline(empty ? 0 : writes, report);
+        homecoming.run(report, () -> keepCutting(homecoming));
+        WrongResult.unless(homecoming.total("snapshots") >= trains, "a train is current without a snapshot");
+        report.put("link_mb", homecoming.linkBytes() / 1e6 / trains).put("cuts", cutsMade);
+        report.put("live_writes", homecoming.total("writes") / trains);
+        link.reportTo(report, homecoming.seconds(), homecoming.linkBytes() / trains);
+        Agreement.check(site, site.replicas(), report);
+    }
+
+    private void prepare(Site site) throws IOException, InterruptedException {
+        try (Past past = new Past(site, LOGGED_WRITES + writes + LOGGED_WRITES)) {
+            past.preload();
+            past.truncated(LOGGED_WRITES);
+            past.leaveWith(empty ? List.of() : Homecoming.names(trains));
+            past.truncated(writes);
+            past.logged(LOGGED_WRITES);
+        }
+    }
+
+    private void keepCutting(Homecoming homecoming) throws InterruptedException {
+        Train train = homecoming.trains().getFirst();
+        while (cutsMade < cuts && !homecoming.allAreCurrent()) {
+            if (train.linkBytes() >= (cutsMade + 1) * (cutEveryMegabytes * 1_000_000L)) {
+                train.link().reset();
+                cutsMade++;
+            }
+            Thread.sleep(5);
+        }
+    }
+}

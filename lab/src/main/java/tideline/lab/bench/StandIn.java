@@ -1,0 +1,128 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.server.certs.Credentials;
+import tideline.server.net.SocketNetwork;
+import tideline.sync.Role;
+import tideline.sync.State;
+import tideline.sync.host.Connection;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.Stance;
+
+/**
+ * A train with no log or store behind it, for when one machine cannot hold enough real ones. It speaks the real
+ * protocol over real TLS, so the depot cannot tell. For one thread, which waits for each answer.
+ */
+final class StandIn implements AutoCloseable {
+    private static final int PATIENCE_SECONDS = 60;
+
+    /** Once closed it drops what the sockets still report. */
+    private final ExecutorService loop = new ThreadPoolExecutor(
+            1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new ThreadPoolExecutor.DiscardPolicy());
+
+    private final BlockingQueue<Message> inbox = new LinkedBlockingQueue<>();
+    private final Codec codec = new Codec();
+    private final Stopwatch watch = new Stopwatch();
+    private final String name;
+    private final SocketNetwork network;
+    private @Nullable Connection connection;
+    private long stream;
+
+    StandIn(Site site, String name) throws IOException {
+        this.name = name;
+        try {
+            Credentials credentials = new Credentials(site.certify(name), name);
+            this.network = new SocketNetwork(loop, () -> credentials, true);
+        } catch (GeneralSecurityException e) {
+            throw new IOException(e);
+        }
+    }
+
+    /** Dials and shakes hands, as a train that holds these writes. */
+    void link(ReplicaProcess depot, ClockMap held) throws IOException, InterruptedException {
+        String address = "127.0.0.1:" + depot.spec().link().getPort();
+        loop.execute(() -> connection = network.dial(address, new Listener()));
+        send(new Hello(name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), PreparedFolder.MEMBERSHIP));
+        await(Hello.class);
+        send(new Holding(held, false, true, false));
+        await(Holding.class);
+        await(Common.class);
+        send(new Common(ClockMap.EMPTY, ClockMap.EMPTY));
+    }
+
+    /** Asks for a verdict. No transfer starts until it is accepted. */
+    Ruling ask(ClockMap held) throws IOException, InterruptedException {
+        send(new Request(++stream, held, 0, 0));
+        return await(Ruling.class);
+    }
+
+    /** Due every second, on a link that is to last. */
+    void beat(boolean wantsStream) {
+        Stance stance = new Stance(State.CURRENT, false, wantsStream, List.of(), PreparedFolder.MEMBERSHIP, 0);
+        send(new Heartbeat((long) (watch.seconds() * 1000), 0, System.currentTimeMillis(), 0, 0, stance));
+    }
+
+    void send(Message message) {
+        loop.execute(() -> {
+            if (connection != null) {
+                connection.send(codec.encode(message));
+            }
+        });
+    }
+
+    /** The next message of this kind. Others are passed over. */
+    <T extends Message> T await(Class<T> kind) throws IOException, InterruptedException {
+        while (true) {
+            Message message = inbox.poll(PATIENCE_SECONDS, TimeUnit.SECONDS);
+            if (message == null || message instanceof Refusal) {
+                throw new IOException("%s waited for %s, and got %s".formatted(name, kind.getSimpleName(), message));
+            }
+            if (kind.isInstance(message)) {
+                return kind.cast(message);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        network.close();
+        loop.close();
+    }
+
+    private final class Listener implements Connection.Listener {
+        @Override
+        public void onBytes(int count) {}
+
+        @Override
+        public void onFrame(byte[] frame) {
+            inbox.add(codec.decode(frame));
+        }
+
+        @Override
+        public void onWritable() {}
+
+        @Override
+        public void onClosed(String reason) {
+            inbox.add(new Refusal(reason));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tideline.lab.fleet.ReplicaProcess;
+
+@Command(
+        name = "steady",
+        description = "Streams 2,400 writers' writes through a depot to a train, then kills the train.")
+final class SteadyBench extends Benchmark {
+    private static final int WARM_UP_SECONDS = 15;
+    private static final int SAMPLES = 10;
+
+    @Option(names = "--seconds", description = "How long to measure. A soak takes 1200.")
+    private int seconds = 60;
+
+    @Option(names = "--held", description = "Writes that both replicas hold from the start.")
+    private long held = 18_000_000;
+
+    @Option(names = "--preload", description = "Every asset exists from the start.")
+    private boolean preload;
+
+    @Option(names = "--log-retention", description = "As for serve.")
+    private String retention = "6h";
+
+    @Mixin
+    private final LinkOptions link = new LinkOptions();
+
+    @Override
+    void measure(Site site, Report report) throws IOException, InterruptedException {
+        Past past = new Past(site, held);
+        try (past) {
+            if (preload) {
+                past.preload();
+            }
+            past.logged(held);
+            past.leaveWith(Homecoming.names(1));
+        }
+        ReplicaProcess depot = site.depot(Past.DEPOT, "--log-retention", retention);
+        Train train = site.train(0, depot, "--log-retention", retention);
+        train.link().shape(link.shape());
+        train.link().heal();
+        Parallel.forEach(List.of(depot, train.replica()), ReplicaProcess::start);
+        site.awaitIdle();
+        try (FleetFeed feed = new FleetFeed(site, past, depot)) {
+            Progress.say("warming up");
+            Thread.sleep(WARM_UP_SECONDS * 1000L);
+            stream(depot, train, feed, report);
+            restart(train, report);
+        }
+        Agreement.check(site, List.of(depot, train.replica()), report);
+    }
+
+    private void stream(ReplicaProcess depot, Train train, FleetFeed feed, Report report)
+            throws IOException, InterruptedException {
+        Meter depotMeter = new Meter(depot);
+        Meter trainMeter = new Meter(train.replica());
+        long bytesBefore = train.linkBytes();
+        long writesBefore = feed.writesSent();
+        Stopwatch watch = new Stopwatch();
+        try (Paced lag = LagProbe.start(depot.api(), train.api())) {
+            for (int sample = 1; sample <= SAMPLES; sample++) {
+                watch.sleepUntil((double) seconds * sample / SAMPLES);
+                long memory = train.replica().usage().residentBytes() / 1_000_000;
+                long log = train.api().status().path("log").path("bytes").asLong() / 1_000_000;
+                Progress.say("the train has %,d MB of memory and %,d MB of log", memory, log);
+                report.append("train_mb", memory).append("train_log_mb", log);
+            }
+            lag.latencies().reportTo(report, "lag");
+        }
+        long writes = feed.writesSent() - writesBefore;
+        report.put("seconds", seconds).put("writes_per_second", writes / watch.seconds());
+        report.put("link_bytes_per_write", (double) (train.linkBytes() - bytesBefore) / writes);
+        report.put("depot_cores", depotMeter.cores()).put("train_cores", trainMeter.cores());
+        report.put("depot_peak_mb", depotMeter.peakMegabytes()).put("train_peak_mb", trainMeter.peakMegabytes());
+    }
+
+    private static void restart(Train train, Report report) throws IOException, InterruptedException {
+        Progress.say("killing the train");
+        train.replica().kill();
+        Stopwatch watch = new Stopwatch();
+        train.replica().start();
+        report.put("restart_seconds", watch.seconds());
+        Agreement.awaitReadable(train.api(), "current");
+        report.put("restart_to_current_seconds", watch.seconds());
+    }
+}

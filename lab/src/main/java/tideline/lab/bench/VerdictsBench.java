@@ -1,0 +1,113 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tideline.clock.ClockMap;
+import tideline.clock.Verdict;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.workload.Workload;
+import tideline.record.block.Block;
+import tideline.sync.wire.Message.Ack;
+import tideline.sync.wire.Message.Cancel;
+import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.Writes;
+
+@Command(
+        name = "verdicts",
+        description = "Times verdicts over a link, for maps from all along a log and from before it.")
+final class VerdictsBench extends Benchmark {
+    private static final int MAPS = 60;
+    private static final int DROPPED_MAPS = 10;
+    private static final int WARM_UP_ASKS = 2_000;
+    private static final int TIMED_ASKS = 5_000;
+
+    @Option(names = "--writes", description = "The length of the log. Six hours are 648 million.")
+    private long writes = 6_480_000;
+
+    private record Case(ClockMap held, Verdict.Kind due) {}
+
+    private final List<Case> cases = new ArrayList<>();
+
+    @Override
+    void measure(Site site, Report report) throws IOException, InterruptedException {
+        report.put("writes", writes);
+        ClockMap allButOne = prepare(site);
+        ReplicaProcess depot = site.depot(Past.DEPOT, "--log-retention", "12h");
+        depot.start();
+        site.awaitIdle();
+        fetchOneOldWrite(site, depot, allButOne, report);
+        System.gc();
+        try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate());
+                StandIn train = new StandIn(site, "asker")) {
+            train.link(depot, cases.getFirst().held());
+            Progress.say("asking for verdicts");
+            ask(site, train, WARM_UP_ASKS);
+            Latencies latencies = ask(site, train, TIMED_ASKS);
+            latencies.reportTo(report.put("verdict_p50_ms", latencies.millisAt(50)), "verdict");
+        }
+        Agreement.check(site, site.replicas(), report);
+    }
+
+    /** Returns a map that lacks only one write, which is a sixth of the way along the log. */
+    private ClockMap prepare(Site site) throws IOException, InterruptedException {
+        long dropped = 10L * Workload.WRITES_PER_SECOND;
+        try (Past past = new Past(site, DROPPED_MAPS * dropped + writes)) {
+            for (int i = 0; i < DROPPED_MAPS; i++) {
+                cases.add(new Case(past.map(), Verdict.Kind.BELOW_CUTOFF));
+                past.truncated(dropped);
+            }
+            cases.removeFirst();
+            for (int i = 0; i < MAPS; i++) {
+                cases.add(new Case(past.map(), Verdict.Kind.DELTA));
+                if (i == MAPS / 6) {
+                    past.oneWriteBy("loner");
+                }
+                past.logged(writes / MAPS);
+            }
+            return ClockMap.of(past.map().heads().stream()
+                    .filter(head -> !"loner".equals(past.lineage().writerOf(head.clock())))
+                    .toList());
+        }
+    }
+
+    private Latencies ask(Site site, StandIn train, int times) throws IOException, InterruptedException {
+        SplittableRandom random = new SplittableRandom(site.workload().seed() + times);
+        Latencies latencies = new Latencies();
+        for (int i = 0; i < times; i++) {
+            Case next = cases.get(random.nextInt(cases.size()));
+            Stopwatch watch = new Stopwatch();
+            Ruling ruling = train.ask(next.held());
+            latencies.record(watch.seconds());
+            WrongResult.unless(ruling.verdict().kind() == next.due(), "%s where %s was due", ruling, next.due());
+            train.send(new Cancel(ruling.stream()));
+            Thread.sleep(1);
+        }
+        return latencies;
+    }
+
+    private static void fetchOneOldWrite(Site site, ReplicaProcess depot, ClockMap allButOne, Report report)
+            throws IOException, InterruptedException {
+        try (StandIn train = new StandIn(site, "one-behind")) {
+            train.link(depot, allButOne);
+            long readBefore = Meter.ioCounter(depot.handle(), "rchar");
+            Ruling ruling = train.ask(allButOne);
+            train.send(new Ack(ruling.stream(), 0));
+            long received = 0;
+            for (long through = -1, messages = 1; through < ruling.logEnd(); messages++) {
+                Writes next = train.await(Writes.class);
+                received += next.blocks().stream()
+                        .map(Block::parse)
+                        .mapToLong(Block::writeCount)
+                        .sum();
+                through = next.through();
+                train.send(new Ack(ruling.stream(), messages));
+            }
+            WrongResult.unless(received == 1, "%d writes were sent where one was missing", received);
+            report.put("one_old_write_read_mb", (Meter.ioCounter(depot.handle(), "rchar") - readBefore) / 1e6);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package tideline.lab.bench;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Runs the benchmarks small, so that a change to a format or to the protocol cannot break them unnoticed. */
+class BenchIT {
+    @TempDir
+    Path dir;
+
+    @Test
+    void catchUpEndsWithItsFigures() throws IOException {
+        JsonNode report = bench("catch-up", "--writes=50000");
+
+        assertEquals(0, report.path("snapshots").asInt(-1));
+        assertTrue(report.path("records_sampled").asInt() > 100);
+        assertTrue(report.path("link_bytes_per_write").asDouble() > 5);
+    }
+
+    @Test
+    void standInsSpeakTheProtocol() throws IOException {
+        JsonNode report = bench("storm", "--writes=1000", "--held=1000", "--trains=1", "--handshakes=3", "--seconds=1");
+
+        assertEquals(3, report.path("handshakes").asInt());
+    }
+
+    private JsonNode bench(String... args) throws IOException {
+        List<String> small = List.of("--assets=10000", "--rate=200", "--dir=" + dir);
+        StringWriter out = new StringWriter();
+        int exitCode = new CommandLine(new BenchCommand())
+                .setOut(new PrintWriter(out, true))
+                .execute(Stream.concat(Stream.of(args), small.stream()).toArray(String[]::new));
+
+        assertEquals(0, exitCode, out::toString);
+        return new ObjectMapper().readTree(out.toString());
+    }
+}
