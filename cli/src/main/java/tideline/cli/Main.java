@@ -43,8 +43,9 @@ import tideline.server.Units;
             ImportCommand.class,
             ExportCommand.class
         },
-        footerHeading = "%nIn a source tree also:%n",
         footer = {
+            "  prepare    Makes the cache with which replicas start sooner and share memory.",
+            "%nIn a source tree also:",
             "  demo       Runs a small fleet through tunnels, and checks that it converges.",
             "  bench      Measures catch-up, storms and local writes.",
             "  rig        Breaks a fleet of real processes, and checks the promises.",
