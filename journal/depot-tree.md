@@ -26,3 +26,8 @@ Two details came from thinking through the end of a catch-up:
   `current` with the backlog still in flight. So the first log position announced after a lack is due at once.
 - A heartbeat can sit in a buffer while this process is paused. Each one therefore echoes the receiver's own clock, and
   the grace runs from when it was sent.
+
+**A depot that is cut off for long.** If its log loses writes that no other depot has, the whole fleet is below *its*
+cutoff, and snapshots spread from it to every replica. We first kept such writes for as long as there was room. That let one
+absent depot of a pair pin the other's log for ever, although a replica that is merely away should pin nothing. They are now
+kept for twice the retention.

@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Lane;
 
-/** Saves the {@link Memo} when it has changed: at once if it matters, and otherwise now and then. */
+/** Saves the {@link Memo} when it has changed: at once if it matters or has come to rest, and otherwise now and then. */
 public final class MemoKeeper {
     private static final long LAZY_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 1_000;
@@ -12,6 +12,7 @@ public final class MemoKeeper {
     private final Context context;
     private final Supplier<Memo> current;
     private @Nullable Memo saved;
+    private @Nullable Memo seen;
     private long triedMillis;
     private boolean saving;
     private boolean failed;
@@ -34,7 +35,9 @@ public final class MemoKeeper {
             return;
         }
         Memo memo = current.get();
-        if (isUrgent(memo) || (sinceMillis >= LAZY_MILLIS && !memo.equals(saved))) {
+        boolean atRest = memo.equals(seen);
+        seen = memo;
+        if (isUrgent(memo) || ((atRest || sinceMillis >= LAZY_MILLIS) && !memo.equals(saved))) {
             saving = true;
             triedMillis = context.nowMillis();
             context.loop()

@@ -27,8 +27,8 @@ public final class Upkeep {
     }
 
     /**
-     * Until a depot's writes have reached another depot they outlast the retention, if there is room. Otherwise one
-     * depot's long outage would end in a snapshot for every other depot, and then for all their trains.
+     * What no other depot has is kept for twice the retention, if there is room. When it is gone, one depot's outage
+     * ends in a snapshot for every other depot, and then for all their trains.
      */
     public void expectFellowDepots(boolean expected) {
         hasFellowDepots = expected;
@@ -40,10 +40,13 @@ public final class Upkeep {
 
     public void tick(boolean diskIsFull) {
         long wallMillis = context.steadyWallMillis();
+        long leasedFrom = leases.leasedFrom();
         context.log()
-                .truncate(
-                        wallMillis,
-                        new Retention(this::mayEverDrop, this::mayDropByAge, leases.leasedFrom(), diskIsFull));
+                .truncate(wallMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
+        if (hasFellowDepots) {
+            long retentionAgoMillis = wallMillis - context.log().limits().retentionMillis();
+            context.log().truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
+        }
         if (!maintaining) {
             maintaining = true;
             context.loop()
