@@ -47,7 +47,7 @@ final class DeltaSender implements Transfer {
     private long confirmedThrough;
     private long confirmedMillis;
     private long unconfirmedBacklog;
-    private long restUntilMillis;
+    private long restUntilMillis = Long.MIN_VALUE;
     private boolean lagging;
     private boolean reading;
     private boolean stuck;
