@@ -167,6 +167,7 @@ public final class Replica {
         if (running) {
             context.loop().schedule(TICK_MILLIS, this::tick);
             links.tick();
+            sink.committer().lookForRoom();
             source.upkeep().tick(sink.committer().isDiskFull());
             source.snapshots().tick(sink.committer().isDiskFull());
             sink.installation().tick(sink.turn());

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.DiskFullException;
@@ -26,6 +25,12 @@ public final class Committer {
 
     private record Request(List<Edit> edits, Consumer<WriteOutcome> done) {}
 
+    private sealed interface Attempt {}
+
+    private record Committed(Scribe.Commit commit) implements Attempt {}
+
+    private record NoRoom(long roomBytes) implements Attempt {}
+
     private final Context context;
     private final Scribe scribe;
     private final Applier applier;
@@ -36,6 +41,8 @@ public final class Committer {
     private boolean committing;
     private boolean deliveriesHeld;
     private boolean diskFull;
+    private boolean measuringRoom;
+    private long roomWhenFullBytes;
     private long retryDeliveriesMillis;
 
     public Committer(Context context, Applier applier, Confirmations confirmations) {
@@ -74,9 +81,20 @@ public final class Committer {
         deliveriesHeld = held;
     }
 
-    /** Whether the last attempt to log something found no room. */
+    /** Whether the last attempt to log something found no room, and no more has come free since. */
     public boolean isDiskFull() {
         return diskFull;
+    }
+
+    /** Waiting for a write to succeed would not do: there may be none, and a full disk takes no snapshot. */
+    public void lookForRoom() {
+        if (diskFull && !measuringRoom) {
+            measuringRoom = true;
+            context.loop().offload(Lane.COMMIT, context.storage().disk()::usableBytes, roomBytes -> {
+                measuringRoom = false;
+                setDiskFull(diskFull && roomBytes <= roomWhenFullBytes);
+            });
+        }
     }
 
     /** Raises the log's maps to a snapshot that the store has installed, waiting for room if need be. */
@@ -105,32 +123,29 @@ public final class Committer {
         List<Edit> edits =
                 group.stream().flatMap(request -> request.edits().stream()).toList();
         long wallMillis = context.loop().wallMillis();
-        context.loop().offload(Lane.COMMIT, () -> new Attempt(tryCommit(edits, slice, wallMillis)), attempt -> {
+        context.loop().offload(Lane.COMMIT, () -> tryCommit(edits, slice, wallMillis), attempt -> {
             committing = false;
             logging = List.of();
-            if (attempt.commit() == null) {
-                refuse(group, slice);
-            } else {
-                announce(group, slice, attempt.commit());
+            switch (attempt) {
+                case Committed(var commit) -> announce(group, slice, commit);
+                case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
             }
             context.changed();
             commitNext();
         });
     }
 
-    private record Attempt(Scribe.@Nullable Commit commit) {}
-
-    private Scribe.@Nullable Commit tryCommit(List<Edit> edits, List<Delivery> slice, long wallMillis) {
+    private Attempt tryCommit(List<Edit> edits, List<Delivery> slice, long wallMillis) {
         Scribe.Commit commit;
         try {
             commit = scribe.commit(edits, slice, wallMillis);
         } catch (DiskFullException _) {
-            return null;
+            return new NoRoom(context.storage().disk().usableBytes());
         }
         if (!commit.writes().isEmpty()) {
             context.store().applyLocal(commit.writes(), commit.spans());
         }
-        return commit;
+        return new Committed(commit);
     }
 
     private void announce(List<Request> group, List<Delivery> slice, Scribe.Commit commit) {
@@ -159,8 +174,9 @@ public final class Committer {
         }
     }
 
-    private void refuse(List<Request> group, List<Delivery> slice) {
+    private void refuse(List<Request> group, List<Delivery> slice, long roomBytes) {
         setDiskFull(true);
+        roomWhenFullBytes = roomBytes;
         if (slice.isEmpty()) {
             group.forEach(request -> request.done().accept(new WriteOutcome.DiskFull()));
         } else {
