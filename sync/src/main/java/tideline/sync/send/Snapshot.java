@@ -70,9 +70,9 @@ final class Snapshot {
         return map;
     }
 
-    /** How many writes it stands for, which is the measure of its size before it is made. */
-    long writes() {
-        return writes;
+    /** The writes that it stands for are the only measure of its size before it is made. */
+    boolean isWorthSharing(Coverage held) {
+        return writes <= 2 * held.countMissing(map);
     }
 
     int chunks() {

@@ -71,16 +71,19 @@ public final class Snapshots {
         for (SnapshotSender sender : List.copyOf(waiting)) {
             snapshots.stream()
                     .filter(snapshot -> snapshot.suits(sender.held()))
-                    .filter(snapshot -> sender.hasBegun(snapshot) || snapshot.writes() <= 2 * sender.missingWrites())
+                    .filter(snapshot -> sender.hasBegun(snapshot) || snapshot.isWorthSharing(sender.held()))
                     .reduce((chosen, newer) -> sender.hasBegun(chosen) ? chosen : newer)
-                    .ifPresent(snapshot -> {
-                        waiting.remove(sender);
-                        sender.begin(snapshot);
-                    });
+                    .ifPresent(snapshot -> give(snapshot, sender));
         }
         if (!waiting.isEmpty() && !starting && snapshots.stream().noneMatch(Snapshot::isBeingMade)) {
             starting = true;
             context.loop().schedule(GATHER_MILLIS, this::start);
+        }
+    }
+
+    private void give(Snapshot snapshot, SnapshotSender sender) {
+        if (waiting.remove(sender)) {
+            sender.begin(snapshot);
         }
     }
 
@@ -89,12 +92,16 @@ public final class Snapshots {
             starting = false;
             return;
         }
-        ClockMap base = sharedBase();
+        List<SnapshotSender> takers = thoseLikeTheFirst();
+        ClockMap base = sharedBase(takers);
         long id = context.host().random().nextLong();
         context.loop().offload(Lane.BULK, () -> open(id, base), attempt -> {
             starting = false;
             if (attempt.opened() instanceof Opened(var reader, var file)) {
-                snapshots.add(new Snapshot(context, id, base, reader, file));
+                Snapshot made = new Snapshot(context, id, base, reader, file);
+                snapshots.add(made);
+                // However large it has turned out, or they could wait for ever while one after another is made.
+                takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
                 match();
             }
         });
@@ -109,14 +116,18 @@ public final class Snapshots {
         }
     }
 
-    private ClockMap sharedBase() {
+    private List<SnapshotSender> thoseLikeTheFirst() {
+        long first = waiting.getFirst().missingWrites();
+        return waiting.stream()
+                .filter(sender -> sender.missingWrites() * 4 <= first * 5 && first * 4 <= sender.missingWrites() * 5)
+                .toList();
+    }
+
+    private ClockMap sharedBase(List<SnapshotSender> takers) {
         ClockMap applied = context.store().applied();
-        long firstMissing = waiting.getFirst().missingWrites();
         ClockMap base = applied;
-        for (SnapshotSender sender : waiting) {
-            if (sender.missingWrites() * 4 <= firstMissing * 5 && firstMissing * 4 <= sender.missingWrites() * 5) {
-                base = base.meet(sender.held());
-            }
+        for (SnapshotSender taker : takers) {
+            base = base.meet(taker.held());
         }
         return withSlack(base, context.coverage(applied));
     }
