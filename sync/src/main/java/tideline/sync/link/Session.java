@@ -2,7 +2,6 @@ package tideline.sync.link;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.clock.Spans;
@@ -37,7 +36,7 @@ final class Session implements Inbound.Link {
     private boolean wanted;
     private @Nullable Stance stanceSent;
     private long heartbeatSentMillis;
-    private ClockMap mapSent;
+    private Holding mapSent;
     private long mapSentMillis;
 
     Session(Parts parts, Links links, Link link, Holding sent, Holding received, Common common) {
@@ -49,7 +48,7 @@ final class Session implements Inbound.Link {
         inbound = new Inbound(parts.sink(), link, this);
         outbound = new Outbound(parts.source(), link, common);
         outbound.suspend(parts.sink().installation().isMerging());
-        mapSent = sent.newest();
+        mapSent = sent;
         mapSentMillis = context.nowMillis();
         credit(received);
     }
@@ -139,15 +138,15 @@ final class Session implements Inbound.Link {
         return mapSentMillis;
     }
 
+    /** A depot that was last told that it could have a delta would wait for one for ever, and take no snapshot. */
     boolean knowsMap() {
-        return mapSent.equals(context.newest());
+        return mapSent.newest().equals(context.newest()) && mapSent.needsSnapshot() == needsSnapshot();
     }
 
     void sendMap(boolean urgent) {
-        mapSent = context.newest();
+        mapSent = new Holding(context.newest(), links.isRestoring(), urgent, needsSnapshot());
         mapSentMillis = context.nowMillis();
-        boolean needsSnapshot = !heldByPeer().covers(context.log().extent().oldest());
-        link.send(new Holding(mapSent, links.isRestoring(), urgent, needsSnapshot));
+        link.send(mapSent);
     }
 
     void close() {
@@ -204,6 +203,10 @@ final class Session implements Inbound.Link {
     @Override
     public boolean settlesForSnapshot() {
         return links.settlesForSnapshotFrom(this);
+    }
+
+    private boolean needsSnapshot() {
+        return !heldByPeer().covers(context.log().extent().oldest());
     }
 
     private void credit(Holding holding) {
