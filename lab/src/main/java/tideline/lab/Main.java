@@ -7,12 +7,13 @@ import picocli.CommandLine.ParseResult;
 import tideline.lab.bench.BenchCommand;
 import tideline.lab.demo.DemoCommand;
 import tideline.lab.rig.RigCommand;
+import tideline.lab.sim.SimulateCommand;
 
 /** The commands of {@code bin/tideline} that exercise a fleet rather than serve in one. */
 @Command(
         name = "tideline",
         mixinStandardHelpOptions = true,
-        subcommands = {BenchCommand.class, DemoCommand.class, RigCommand.class})
+        subcommands = {BenchCommand.class, DemoCommand.class, RigCommand.class, SimulateCommand.class})
 public final class Main {
     private Main() {}
 

@@ -136,7 +136,8 @@ public final class MemoryDisk implements Disk {
         unsynced.add(change);
     }
 
-    private void drawPower() {
+    /** Counts as an operation, for whatever else is imagined to share this disk. */
+    public synchronized void drawPower() {
         if (changesUntilPowerCut-- <= 0) {
             throw new PowerCut();
         }

@@ -1,0 +1,26 @@
+package tideline.lab.sim;
+
+/** What the {@link Nemesis} can do. */
+enum Fault {
+    RESET_CONNECTION,
+    BLOCK_ONE_WAY,
+    SEPARATE_PAIR,
+    TUNNEL,
+    SLOW_ROUTE,
+    PAUSE,
+    SLOW_LANE,
+    KILL,
+    CUT_POWER,
+    CUT_POWER_MID_WRITE,
+    FAIL_SYNC,
+    FILL_DISK,
+    WIPE_DISK,
+    RESTORE_DISK,
+    CLONE_DISK,
+    JUMP_WALL_CLOCK;
+
+    /** Whether it can destroy the only copy of an acknowledged write. */
+    boolean destroysData() {
+        return this == WIPE_DISK || this == RESTORE_DISK;
+    }
+}

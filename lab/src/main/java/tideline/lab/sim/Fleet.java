@@ -1,0 +1,233 @@
+package tideline.lab.sim;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tideline.log.LogLimits;
+import tideline.record.Merged;
+import tideline.sync.Event;
+import tideline.sync.Role;
+import tideline.sync.Settings;
+import tideline.sync.State;
+import tideline.sync.Tuning;
+
+/** A simulated world, all of it decided by one seed: machines, the network between them, clients, and the ledger. */
+final class Fleet {
+    /** Promise 4. */
+    private static final Duration CONVERGENCE = Duration.ofSeconds(60);
+
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private final RandomGenerator random;
+    private final Timeline timeline = new Timeline();
+    private final VirtualNetwork network;
+    private final Ledger ledger = new Ledger();
+    private final Tally tally = new Tally();
+    private final Clients clients;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Machine> byAddress = new HashMap<>();
+    private LogLimits limits = new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 4096);
+    private @Nullable String name;
+    private boolean narrating;
+    private Tuning tuning = Tuning.DEFAULT;
+    private BiConsumer<Machine, Event> listener = (_, event) -> tally.count(event);
+
+    Fleet(long seed) {
+        random = new SplittableRandom(seed);
+        network = new VirtualNetwork(timeline, random);
+        clients = new Clients(this);
+    }
+
+    /** For the machines that are added from now on. */
+    void limitLogs(LogLimits limits) {
+        this.limits = limits;
+    }
+
+    /** For the machines that are added from now on. */
+    void tune(Tuning tuning) {
+        this.tuning = tuning;
+    }
+
+    /** As an operator may, for the machines that are added from now on. */
+    void name(String name) {
+        this.name = name;
+    }
+
+    @Nullable
+    String name() {
+        return name;
+    }
+
+    /** Tells the listener of every event that a replica reports. */
+    void listen(BiConsumer<Machine, Event> listener) {
+        this.listener = this.listener.andThen(listener);
+    }
+
+    /** Prints the story of the run as it goes: faults, and what the replicas report. */
+    void narrate() {
+        narrating = true;
+        listen((machine, event) -> tell(() -> machine + ": " + event.describe()));
+    }
+
+    void tell(Supplier<String> line) {
+        if (narrating) {
+            System.out.printf("%7d  %s%n", nowMillis(), line.get());
+        }
+    }
+
+    void note(Machine machine, Event event) {
+        listener.accept(machine, event);
+    }
+
+    Machine addDepot(String name, String... peers) {
+        return add(new Settings(name, Role.DEPOT, List.of(peers), name(), tuning));
+    }
+
+    Machine addTrain(String name, String... depots) {
+        return add(new Settings(name, Role.TRAIN, List.of(depots), name(), tuning));
+    }
+
+    /** A replica on an empty disk, which starts once time does. Its name is its address. */
+    Machine add(Settings settings) {
+        Machine machine = build(settings);
+        byAddress.put(settings.name(), machine);
+        timeline.after(0, machine::start);
+        return machine;
+    }
+
+    /** Starts a second replica on a copy of another's disk, under the same name. Nobody dials it. */
+    Machine addClone(Machine original) {
+        Machine clone = build(original.settings());
+        clone.restore(original.backUp());
+        clone.start();
+        return clone;
+    }
+
+    /** The machine is lost for good. */
+    void scrap(Machine machine) {
+        machine.cutPower();
+        network.isolate(machine);
+        machines.remove(machine);
+    }
+
+    void runFor(Duration time) {
+        timeline.runUntil(() -> false, time.toMillis());
+    }
+
+    /** Stops at the very step that reaches the goal. */
+    void runUntil(BooleanSupplier goal) {
+        Violation.unless(timeline.runUntil(goal, PATIENCE.toMillis()), "waited in vain:%n%s", this);
+    }
+
+    /**
+     * Ends all faults. Within a minute, every replica must then show every write that any surviving disk holds, with
+     * the same records, and know that it is current.
+     */
+    void converge() {
+        network.heal();
+        machines.forEach(Machine::repair);
+        long deadline = nowMillis() + CONVERGENCE.toMillis();
+        for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
+            Violation.unless(nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), this);
+            runFor(Duration.ofMillis(250));
+        }
+        WriteSet all = survivingWrites();
+        List<Merged> expected = Contents.visible(ledger.fold(all));
+        for (Machine machine : machines) {
+            List<Merged> records =
+                    Contents.visible(machine.process().store().shown().records());
+            Violation.unless(records.equals(expected), "%s holds %s, not %s", machine, records, expected);
+        }
+        clients.requireNoneRefused(all);
+    }
+
+    /** As {@link #converge}, for a run in which no disk took the only copy of a write with it. */
+    void convergeWithNothingLost() {
+        converge();
+        ledger.requireWithin(clients.saved(), survivingWrites(), "acknowledged writes are lost");
+    }
+
+    Machine at(String address) {
+        return Objects.requireNonNull(byAddress.get(address), address);
+    }
+
+    Machine anyMachine() {
+        return machines.get(random.nextInt(machines.size()));
+    }
+
+    List<Machine> machines() {
+        return machines;
+    }
+
+    long nowMillis() {
+        return timeline.nowMillis();
+    }
+
+    RandomGenerator random() {
+        return random;
+    }
+
+    Timeline timeline() {
+        return timeline;
+    }
+
+    VirtualNetwork network() {
+        return network;
+    }
+
+    Ledger ledger() {
+        return ledger;
+    }
+
+    Clients clients() {
+        return clients;
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    /** What each of the first few replicas says of itself, for a failure's message. */
+    @Override
+    public String toString() {
+        return machines.stream().limit(12).map(Machine::describe).collect(joining("\n"));
+    }
+
+    private Machine build(Settings settings) {
+        Machine machine = new Machine(this, network.nextNumber(), settings, limits);
+        machines.add(machine);
+        return machine;
+    }
+
+    /** What is still amiss, if anything. */
+    private Optional<String> unsettled() {
+        WriteSet all = survivingWrites();
+        if (!machines.stream()
+                .allMatch(machine -> machine.isUp() && machine.shown().equals(all))) {
+            return Optional.of("replicas differ");
+        }
+        if (!machines.stream().allMatch(machine -> machine.state() == State.CURRENT)) {
+            return Optional.of("not all say current");
+        }
+        if (!machines.stream().allMatch(machine -> machine.status().unsentWrites() == 0)) {
+            return Optional.of("some writes are said to be unsent");
+        }
+        return clients.allAnswered() ? Optional.empty() : Optional.of("a write has no answer");
+    }
+
+    private WriteSet survivingWrites() {
+        return WriteSet.union(machines.stream().map(Machine::held).toList());
+    }
+}

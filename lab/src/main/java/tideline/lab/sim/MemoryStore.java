@@ -1,0 +1,166 @@
+package tideline.lab.sim;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Spans;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.merge.Origin;
+import tideline.record.merge.RecordState;
+import tideline.store.SnapshotInstaller;
+import tideline.store.SnapshotReader;
+import tideline.store.Store;
+import tideline.store.View;
+
+/**
+ * Stands in for RocksDB, with the shipped merge rules. Whatever a reader could see passes through here, so this is
+ * where it is held against the {@link Ledger}: each write once, as it was made, and never without its past.
+ */
+final class MemoryStore implements Store {
+    private static final int MOST_UNFLUSHED_WRITES = 100;
+
+    private final Ledger ledger;
+    private final Lineage lineage;
+    private final long batchLimitBytes;
+    private final Runnable touchDisk;
+    private Contents shown;
+    private Contents flushed;
+    private int openSnapshots;
+
+    /** @param touchDisk throws if the disk is full or the power has gone */
+    MemoryStore(Ledger ledger, Lineage lineage, Contents onDisk, long batchLimitBytes, Runnable touchDisk) {
+        this.ledger = ledger;
+        this.lineage = lineage;
+        this.batchLimitBytes = batchLimitBytes;
+        this.touchDisk = touchDisk;
+        this.shown = onDisk;
+        this.flushed = onDisk;
+    }
+
+    Contents shown() {
+        return shown;
+    }
+
+    Contents onDisk() {
+        return flushed;
+    }
+
+    /** Readers and installers that were not closed. In RocksDB each would pin disk space. */
+    int openSnapshots() {
+        return openSnapshots;
+    }
+
+    @Override
+    public ClockMap applied() {
+        return shown.applied();
+    }
+
+    @Override
+    public ClockMap flushed() {
+        return flushed.applied();
+    }
+
+    @Override
+    public View view() {
+        return shown;
+    }
+
+    @Override
+    public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
+        flushIfCrowded();
+        List<Write> writes =
+                new Origin(lineage, writer, shown::stateOf).prepare(edits, first, shown.highestStamp(), wallMillis);
+        ledger.propose(writes, writer, shown.writes());
+        return writes;
+    }
+
+    @Override
+    public void applyLocal(List<Write> writes, List<Spans> spans) {
+        show(writes, spans);
+    }
+
+    @Override
+    public void apply(List<Block> blocks) {
+        flushIfCrowded();
+        show(
+                blocks.stream().flatMap(block -> block.writes().stream()).toList(),
+                blocks.stream().map(Block::spans).toList());
+    }
+
+    @Override
+    public long batchLimitBytes() {
+        return batchLimitBytes;
+    }
+
+    @Override
+    public void flush() {
+        touchDisk.run();
+        flushed = shown;
+    }
+
+    @Override
+    public SnapshotReader readSnapshot(ClockMap base) {
+        openSnapshots++;
+        return new MemorySnapshot.Reader(shown, base, lineage, () -> openSnapshots--);
+    }
+
+    @Override
+    public SnapshotInstaller installSnapshot(ClockMap map) {
+        openSnapshots++;
+        return new MemorySnapshot.Installer(map, lineage, touchDisk, this::install, () -> openSnapshots--);
+    }
+
+    @Override
+    public void close() {}
+
+    /** Fails unless the records are what the writes shown add up to, by whatever way they came. */
+    void requireSound() {
+        Violation.unless(
+                Contents.visible(shown.records()).equals(Contents.visible(ledger.fold(shown.writes()))),
+                "the records are not what their writes add up to");
+    }
+
+    private void flushIfCrowded() {
+        if (shown.writes().size() - flushed.writes().size() > MOST_UNFLUSHED_WRITES) {
+            flush();
+        }
+    }
+
+    private void show(List<Write> writes, List<Spans> spans) {
+        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        WriteSet merged = shown.writes();
+        long highestStamp = shown.highestStamp();
+        for (Write write : writes) {
+            int number = ledger.numberOf(write);
+            Violation.unless(!merged.contains(number), "%s is applied twice", write.tag());
+            ledger.requireWithin(ledger.pastOf(number), merged, "a write is shown without writes that it followed");
+            merged = merged.plus(number);
+            records.merge(write.key(), RecordState.of(write), RecordState::merge);
+            highestStamp = Math.max(highestStamp, write.stamp());
+        }
+        ClockMap applied = shown.applied();
+        for (Spans span : spans) {
+            applied = applied.advance(span);
+        }
+        shown = new Contents(records, applied, highestStamp, merged);
+    }
+
+    private void install(Contents snapshot, ClockMap base) {
+        ledger.requireWithin(ledger.claimedBy(base), shown.writes(), "a snapshot left out writes that are not applied");
+        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        snapshot.records().forEach((key, state) -> records.merge(key, state, RecordState::merge));
+        shown = new Contents(
+                records,
+                shown.applied().join(snapshot.applied(), lineage),
+                Math.max(shown.highestStamp(), snapshot.highestStamp()),
+                shown.writes().plus(snapshot.writes()));
+        flushed = shown;
+        requireSound();
+    }
+}

@@ -1,0 +1,26 @@
+package tideline.lab.sim;
+
+import java.util.Locale;
+
+/** Situations worth reaching. A batch of seeds that never reached one of them has said nothing about it. */
+enum Milestone {
+    VERDICT_CURRENT,
+    VERDICT_DELTA,
+    VERDICT_UNKNOWN,
+    VERDICT_AHEAD,
+    VERDICT_BELOW_CUTOFF,
+    SNAPSHOT_INSTALLED,
+    SNAPSHOT_RESUMED,
+    LEASE_BROKEN,
+    OLD_DISK_NOTICED,
+    FORK,
+    FORK_JOINED,
+    POWER_CUT_MID_WRITE,
+    FAILED_SYNC,
+    WRITE_REFUSED;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,146 @@
+package tideline.lab.sim;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import tideline.sync.host.Lane;
+
+/** Breaks things at random. Faults overlap freely, and each ends by itself or when the nemesis stops. */
+final class Nemesis {
+    private static final int MOST_CLONES = 1;
+
+    private final Fleet fleet;
+    private final RandomGenerator random;
+    private int clones;
+    private boolean stopped;
+
+    Nemesis(Fleet fleet) {
+        this.fleet = fleet;
+        this.random = fleet.random();
+    }
+
+    /** Strikes again and again, until {@link #stop}. */
+    void start(List<Fault> faults, int meanGapMillis) {
+        later(random.nextInt(2 * meanGapMillis), () -> {
+            Fault fault = pick(faults);
+            Machine victim = fleet.anyMachine();
+            if (!(fault.destroysData() && isLastWitness(victim))) {
+                strike(fault, victim, fleet.anyMachine(), anyLengthMillis());
+            }
+            start(faults, meanGapMillis);
+        });
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** If every depot of an unnamed fleet forgets it, they found another, and rightly turn its old trains away. */
+    private boolean isLastWitness(Machine victim) {
+        return fleet.name() == null && victim.number() == 0;
+    }
+
+    private void strike(Fault fault, Machine victim, Machine other, int millis) {
+        fleet.tell(() -> "%s %s (and %s, for %d ms)".formatted(fault, victim, other, millis));
+        VirtualNetwork network = fleet.network();
+        Runnable undo = switch (fault) {
+            case RESET_CONNECTION -> resetConnection(victim);
+            case BLOCK_ONE_WAY -> network.block(victim, other);
+            case SEPARATE_PAIR -> network.separate(victim, other);
+            case TUNNEL -> network.isolate(victim);
+            case SLOW_ROUTE -> slowRoute(victim, other);
+            case PAUSE -> pause(victim);
+            case SLOW_LANE -> slowLane(victim);
+            case KILL -> restartAfter(victim, victim::kill);
+            case CUT_POWER -> restartAfter(victim, victim::cutPower);
+            case CUT_POWER_MID_WRITE -> restartAfter(victim, () -> victim.cutPowerAfter(random.nextInt(30)));
+            case FAIL_SYNC -> restartAfter(victim, victim::failNextSync);
+            case FILL_DISK -> fillDisk(victim);
+            case WIPE_DISK -> restartAfter(victim, () -> victim.restore(Machine.Image.blank()));
+            case RESTORE_DISK -> backUp(victim);
+            case CLONE_DISK -> cloneDisk(victim);
+            case JUMP_WALL_CLOCK -> jumpWallClock(victim);
+        };
+        later(millis, () -> {
+            fleet.tell(() -> "end of %s %s".formatted(fault, victim));
+            undo.run();
+        });
+    }
+
+    private Runnable resetConnection(Machine victim) {
+        Runnable reset = () -> {
+            if (!victim.sockets().isEmpty()) {
+                pick(victim.sockets()).reset();
+            }
+        };
+        reset.run();
+        return reset;
+    }
+
+    private Runnable slowRoute(Machine one, Machine another) {
+        fleet.network().setRoute(one, another, new Route(random.nextInt(1500), 1 + random.nextInt(3), 256));
+        return () -> fleet.network().resetRoute(one, another);
+    }
+
+    private Runnable pause(Machine victim) {
+        if (!victim.isUp()) {
+            return victim::start;
+        }
+        victim.loop().pause();
+        return victim.loop()::resume;
+    }
+
+    private Runnable slowLane(Machine victim) {
+        Lane lane = pick(List.of(Lane.values()));
+        victim.slowDown(lane, 1 + anyLengthMillis() / 4);
+        return () -> victim.slowDown(lane, 0);
+    }
+
+    private static Runnable restartAfter(Machine victim, Runnable fault) {
+        fault.run();
+        return victim::start;
+    }
+
+    private Runnable fillDisk(Machine victim) {
+        victim.leaveRoomFor(random.nextInt(2000));
+        return victim::freeDisk;
+    }
+
+    /** The backup is taken now, and goes back in when the fault ends. */
+    private Runnable backUp(Machine victim) {
+        Machine.Image backup = victim.backUp();
+        return () -> {
+            victim.restore(backup);
+            victim.start();
+        };
+    }
+
+    private Runnable cloneDisk(Machine original) {
+        // Nobody dials a clone, so it needs peers of its own to dial.
+        boolean clonable = !original.settings().peers().isEmpty() && clones++ < MOST_CLONES;
+        return (clonable ? fleet.addClone(original) : original)::start;
+    }
+
+    private Runnable jumpWallClock(Machine victim) {
+        long hours = Duration.ofHours(random.nextInt(-12, 13)).toMillis();
+        victim.jumpWallClock(hours + random.nextInt(1000));
+        return () -> victim.jumpWallClock(random.nextBoolean() ? -hours : 0);
+    }
+
+    /** Some end before anyone notices, some outlast the ten seconds of silence, and some the log's retention. */
+    private int anyLengthMillis() {
+        return random.nextInt(pick(List.of(200, 3_000, 15_000, 60_000)));
+    }
+
+    private void later(int delayMillis, Runnable action) {
+        fleet.timeline().after(delayMillis, () -> {
+            if (!stopped) {
+                action.run();
+            }
+        });
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

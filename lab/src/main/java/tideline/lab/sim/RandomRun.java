@@ -1,0 +1,105 @@
+package tideline.lab.sim;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import tideline.log.LogLimits;
+import tideline.sync.Tuning;
+
+/**
+ * One seed: a small fleet under load and faults, then healed. The seed also chooses the topology, the limits and which
+ * kinds of fault occur at all, since a run with every kind in it seldom stays calm long enough to get anywhere deep.
+ */
+final class RandomRun {
+    private final Fleet fleet;
+    private final RandomGenerator random;
+
+    private RandomRun(Fleet fleet) {
+        this.fleet = fleet;
+        this.random = fleet.random();
+    }
+
+    /** @throws Violation if a check fails */
+    static Fleet run(Fleet fleet) {
+        new RandomRun(fleet).run();
+        return fleet;
+    }
+
+    private void run() {
+        buildFleet();
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> fault == Fault.TUNNEL || random.nextInt(5) < 2)
+                .toList();
+        Nemesis nemesis = new Nemesis(fleet);
+        nemesis.start(faults, oneOf(500, 2_000, 6_000));
+        load(fleet.nowMillis() + random.nextInt(20_000, 90_000));
+        nemesis.stop();
+        fleet.tell(() -> "healing");
+        if (faults.stream().anyMatch(Fault::destroysData)) {
+            fleet.converge();
+        } else {
+            fleet.convergeWithNothingLost();
+        }
+        fleet.ledger().countForks(fleet.tally());
+    }
+
+    private void buildFleet() {
+        fleet.network().setUsualRoute(new Route(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
+        fleet.tune(new Tuning(
+                oneOf(2, 20, 1000),
+                oneOf(100, 1 << 20),
+                oneOf(64, 1 << 16),
+                oneOf(1, 8),
+                oneOf(1, 8),
+                oneOf(0, 8),
+                oneOf(1, 2, 4)));
+        if (random.nextBoolean()) {
+            fleet.name("railway");
+        }
+        fleet.clients().use(oneOf(3, 12, 40), oneOf(4, 200));
+        List<String> depots = IntStream.rangeClosed(1, oneOf(1, 2, 2, 3, 3, 4, 5))
+                .mapToObj(number -> "depot-" + number)
+                .toList();
+        boolean mesh = random.nextBoolean();
+        for (int i = 0; i < depots.size(); i++) {
+            List<String> peers =
+                    new ArrayList<>(mesh ? depots : depots.subList(Math.max(0, i - 1), Math.min(i + 2, depots.size())));
+            peers.remove(depots.get(i));
+            fleet.limitLogs(anyLimits());
+            describe(fleet.addDepot(depots.get(i), peers.toArray(String[]::new)));
+        }
+        for (int train = random.nextInt(1, 5); train > 0; train--) {
+            List<String> preferred = new ArrayList<>(depots);
+            Collections.shuffle(preferred, random);
+            fleet.limitLogs(anyLimits());
+            describe(fleet.addTrain(
+                    "train-" + train,
+                    preferred.subList(0, 1 + random.nextInt(depots.size())).toArray(String[]::new)));
+        }
+    }
+
+    /** So small that the log is being truncated for most of the run. */
+    private LogLimits anyLimits() {
+        return new LogLimits(oneOf(10_000, 10_000, 30_000, 600_000), oneOf(3_000, 20_000, 1 << 30), oneOf(500, 4_000));
+    }
+
+    private void load(long untilMillis) {
+        int longestGapMillis = oneOf(300, 1_000, 4_000);
+        while (fleet.nowMillis() < untilMillis) {
+            fleet.clients().write(fleet.anyMachine(), oneOf(1, 1, 1, 2, 6));
+            fleet.runFor(Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 5 : longestGapMillis)));
+        }
+    }
+
+    private void describe(Machine machine) {
+        fleet.tell(() -> machine.settings() + " " + machine.limits());
+    }
+
+    private int oneOf(int... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

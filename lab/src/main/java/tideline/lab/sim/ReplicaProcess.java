@@ -1,0 +1,124 @@
+package tideline.lab.sim;
+
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.log.Log;
+import tideline.log.memory.MemoryDisk;
+import tideline.record.DiskFullException;
+import tideline.sync.Event;
+import tideline.sync.Replica;
+import tideline.sync.Storage;
+import tideline.sync.host.Connection;
+import tideline.sync.host.Host;
+
+/** One run of a replica, from its start to its death: the shipped code, wired to a simulated machine and audited. */
+final class ReplicaProcess {
+    private static final int[] BATCH_LIMITS_BYTES = {200, 1 << 20};
+
+    private final Fleet fleet;
+    private final Machine machine;
+    private final Machine.Image atStart;
+    private final Lineage lineage = new Lineage();
+    private final VirtualLoop loop;
+    private final MemoryStore store;
+    private final StateAudit stateAudit;
+    private @Nullable Log log;
+    private @Nullable StorageAudit storageAudit;
+    private @Nullable Replica replica;
+    private boolean ended;
+
+    ReplicaProcess(Fleet fleet, Machine machine, Machine.Image atStart) {
+        this.fleet = fleet;
+        this.machine = machine;
+        this.atStart = atStart;
+        loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
+        int batchLimitBytes = BATCH_LIMITS_BYTES[fleet.random().nextInt(BATCH_LIMITS_BYTES.length)];
+        store = new MemoryStore(fleet.ledger(), lineage, atStart.store(), batchLimitBytes, this::touchDisk);
+        stateAudit = new StateAudit(fleet.ledger(), machine.settings(), atStart.neverRestored());
+    }
+
+    void open() {
+        log = Log.open(atStart.disk(), lineage, machine.limits());
+        storageAudit = new StorageAudit(fleet.ledger(), machine.settings().name(), log, store, atStart.held());
+        Host host =
+                new Host(loop, this::dial, new SplittableRandom(fleet.random().nextLong()), this::note);
+        replica = Replica.open(machine.settings(), host, new Storage(atStart.disk(), lineage, log, store));
+        storageAudit.check();
+        fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
+        replica.start();
+    }
+
+    /** Time alone can make a state untrue, so this also runs before each step. */
+    void auditState() {
+        if (replica != null) {
+            stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
+        }
+    }
+
+    void auditStorage() {
+        Objects.requireNonNull(storageAudit).check();
+    }
+
+    /** What would be on the disk if the process died now. */
+    Machine.Image image() {
+        // RocksDB also flushes when it sees fit.
+        Contents flushed = fleet.random().nextInt(4) == 0 ? store.shown() : store.onDisk();
+        return new Machine.Image(atStart.disk(), flushed, held(), stateAudit.neverRestored());
+    }
+
+    void end() {
+        ended = true;
+        loop.kill();
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    WriteSet held() {
+        return storageAudit == null ? atStart.held() : storageAudit.held();
+    }
+
+    WriteSet inLog() {
+        return Objects.requireNonNull(storageAudit).inLog();
+    }
+
+    Hearsay tap(Machine peer) {
+        return stateAudit.tap(peer.settings().role());
+    }
+
+    VirtualLoop loop() {
+        return loop;
+    }
+
+    Log log() {
+        return Objects.requireNonNull(log);
+    }
+
+    MemoryStore store() {
+        return store;
+    }
+
+    Replica replica() {
+        return Objects.requireNonNull(replica);
+    }
+
+    private Connection dial(String address, Connection.Listener listener) {
+        return new Socket(fleet.network(), machine, fleet.at(address), listener);
+    }
+
+    /** The store shares the log's disk, and so its lack of room and its power cuts. */
+    private void touchDisk() {
+        MemoryDisk disk = atStart.disk();
+        disk.drawPower();
+        if (disk.usableBytes() == 0) {
+            throw new DiskFullException("the simulated store has no room");
+        }
+    }
+
+    private void note(Event event) {
+        fleet.note(machine, event);
+    }
+}

@@ -1,0 +1,80 @@
+package tideline.lab.sim;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bin/tideline simulate}. */
+@Command(
+        name = "simulate",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Runs the shipped protocol and log on virtual time, network and disk, under random faults.")
+public final class SimulateCommand implements Callable<Integer> {
+    /** With this many, a milestone that was never reached means that the simulator has lost its teeth. */
+    private static final long ENOUGH_SEEDS_TO_REACH_ALL = 200;
+
+    @Option(names = "--seed", description = "The first seed. A fresh one unless given.")
+    long firstSeed = RandomGenerator.getDefault().nextLong(1_000_000_000_000L);
+
+    @Option(names = "--seeds", description = "How many to run. A single one tells its story as it goes.")
+    long count = 1000;
+
+    @Option(names = "--threads", description = "How many to run at once.")
+    int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--failures", description = "Stop after this many have failed.")
+    int mostFailures = 1;
+
+    @Option(names = "--messages", description = "In a single seed's story, show every message too.")
+    boolean showsMessages;
+
+    @Override
+    public Integer call() throws JsonProcessingException {
+        if (count == 1) {
+            replay();
+            return 0;
+        }
+        System.err.printf("seeds %d to %d%n", firstSeed, firstSeed + count - 1);
+        long startedNanos = System.nanoTime();
+        Seeds seeds = Seeds.run(firstSeed, count, threads, mostFailures, this::showProgress);
+        seeds.failures().forEach(System.err::println);
+        System.out.println(summary(seeds, (System.nanoTime() - startedNanos) / 1_000_000_000));
+        boolean toothless = count >= ENOUGH_SEEDS_TO_REACH_ALL
+                && !seeds.tally().neverReached().isEmpty();
+        return seeds.failures().isEmpty() && !toothless ? 0 : 1;
+    }
+
+    private void replay() {
+        Fleet fleet = new Fleet(firstSeed);
+        fleet.narrate();
+        if (showsMessages) {
+            fleet.network().eavesdrop((from, to, message) -> fleet.tell(() -> from + " > " + to + "  " + message));
+        }
+        RandomRun.run(fleet);
+        System.out.printf("clean, with fingerprint %016x%n", fleet.timeline().fingerprint());
+    }
+
+    private void showProgress(long done) {
+        if (done % Math.max(1, count / 20) == 0) {
+            System.err.printf("%d of %d%n", done, count);
+        }
+    }
+
+    private String summary(Seeds seeds, long seconds) throws JsonProcessingException {
+        ObjectMapper json = new ObjectMapper();
+        ObjectNode line = json.createObjectNode()
+                .put("first_seed", firstSeed)
+                .put("clean", seeds.clean())
+                .put("failed", seeds.failures().size())
+                .put("seconds", seconds)
+                .put("steps", seeds.steps())
+                .put("simulated_hours", seeds.simulatedMillis() / 3_600_000);
+        line.set("reached", json.valueToTree(seeds.tally().counts()));
+        return json.writeValueAsString(line);
+    }
+}

@@ -1,0 +1,253 @@
+package tideline.lab.sim;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Connection;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
+
+/**
+ * One end of a simulated TCP connection, with the bytes that are on their way from it. They travel in pieces, so a cut
+ * can fall inside a frame. While the route is blocked they wait, as TCP would keep sending them again.
+ */
+final class Socket implements Connection {
+    private static final int LENGTH_PREFIX_BYTES = 4;
+    private static final int LONGEST_PIECE_MILLIS = 400;
+
+    private sealed interface Packet {
+        record Connect() implements Packet {}
+
+        /** The last two parts are only for the receiver's {@link Hearsay}. */
+        record Frame(byte[] bytes, long sentAtMillis, Message message, WriteSet announced) implements Packet {}
+
+        record Close() implements Packet {}
+    }
+
+    private final VirtualNetwork network;
+    private final Timeline timeline;
+    private final Machine machine;
+    private final Machine remote;
+    private final Socket other;
+    private final Queue<Packet> outbound = new ArrayDeque<>();
+    private final Codec tap = new Codec();
+    private @Nullable Hearsay hearsay;
+    private @Nullable VirtualLoop loop;
+    private @Nullable Listener listener;
+    private boolean closed;
+    private boolean moving;
+    private int queuedBytes;
+    private int deliveredOfFirstFrame;
+
+    /** The dialling end. */
+    Socket(VirtualNetwork network, Machine from, Machine to, Listener listener) {
+        this.network = network;
+        this.timeline = network.timeline();
+        this.machine = from;
+        this.remote = to;
+        this.other = new Socket(this);
+        this.loop = from.loop();
+        this.listener = listener;
+        this.hearsay = from.process().tap(to);
+        from.sockets().add(this);
+        enqueue(new Packet.Connect());
+    }
+
+    private Socket(Socket dialler) {
+        this.network = dialler.network;
+        this.timeline = dialler.timeline;
+        this.machine = dialler.remote;
+        this.remote = dialler.machine;
+        this.other = dialler;
+    }
+
+    @Override
+    public void send(byte[]... parts) {
+        if (closed) {
+            return;
+        }
+        int length = 0;
+        for (byte[] part : parts) {
+            length += part.length;
+        }
+        ByteBuffer frame = ByteBuffer.allocate(length);
+        for (byte[] part : parts) {
+            frame.put(part);
+        }
+        queuedBytes += LENGTH_PREFIX_BYTES + length;
+        // Codecs remember maps in both directions, so each end's tap goes through all that its replica's codec does.
+        Message message = other.tap.decode(frame.array());
+        tap.encode(message);
+        hearsay().said(message);
+        WriteSet announced = message instanceof Message.Holding
+                ? machine.held()
+                : machine.process().inLog();
+        enqueue(new Packet.Frame(frame.array(), timeline.nowMillis(), message, announced));
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !closed && queuedBytes < network.route(machine, remote).windowBytes();
+    }
+
+    @Override
+    public @Nullable String provenName() {
+        return null;
+    }
+
+    @Override
+    public void close() {
+        listener = null;
+        hearsay().end();
+        if (!closed) {
+            shutDown(network.random().nextBoolean(), true);
+        }
+    }
+
+    /** A middlebox resets the connection. Each end finds out in its own time. */
+    void reset() {
+        fail();
+        timeline.after(network.random().nextInt(200), other::fail);
+    }
+
+    /** The process has died. Its kernel tells the other end, unless the power went too. */
+    void abandon(boolean silently) {
+        listener = null;
+        shutDown(true, !silently);
+    }
+
+    Machine remote() {
+        return remote;
+    }
+
+    private Hearsay hearsay() {
+        return Objects.requireNonNull(hearsay);
+    }
+
+    private void fail() {
+        if (!closed) {
+            shutDown(true, false);
+            tell(listener -> {
+                hearsay().end();
+                listener.onClosed("connection reset");
+            });
+        }
+    }
+
+    private void shutDown(boolean dropQueued, boolean tellOther) {
+        closed = true;
+        machine.sockets().remove(this);
+        if (dropQueued) {
+            outbound.clear();
+        }
+        if (tellOther) {
+            enqueue(new Packet.Close());
+        }
+    }
+
+    private void enqueue(Packet packet) {
+        outbound.add(packet);
+        move();
+    }
+
+    private void move() {
+        if (moving || outbound.isEmpty()) {
+            return;
+        }
+        moving = true;
+        Route route = network.route(machine, remote);
+        Packet packet = outbound.element();
+        if (packet instanceof Packet.Frame frame) {
+            int left = LENGTH_PREFIX_BYTES + frame.bytes().length - deliveredOfFirstFrame;
+            int piece = Math.min(left, route.bytesPerMilli() * LONGEST_PIECE_MILLIS);
+            long inFlight = Math.max(0, frame.sentAtMillis() + route.latencyMillis() - timeline.nowMillis());
+            timeline.after(inFlight + piece / route.bytesPerMilli(), () -> arrive(packet, piece));
+        } else {
+            timeline.after(route.latencyMillis(), () -> arrive(packet, 0));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void arrive(Packet packet, int pieceBytes) {
+        if (network.isBlocked(machine, remote)) {
+            network.whenUnblocked(machine, remote, () -> arrive(packet, pieceBytes));
+            return;
+        }
+        if (outbound.peek() == packet) {
+            switch (packet) {
+                case Packet.Frame frame -> deliver(frame, pieceBytes);
+                case Packet.Connect _ -> {
+                    outbound.remove();
+                    other.accept();
+                }
+                case Packet.Close _ -> {
+                    outbound.remove();
+                    other.fail();
+                }
+            }
+        }
+        moving = false;
+        move();
+    }
+
+    private void deliver(Packet.Frame frame, int pieceBytes) {
+        boolean wasWritable = isWritable();
+        queuedBytes -= pieceBytes;
+        deliveredOfFirstFrame += pieceBytes;
+        boolean whole = deliveredOfFirstFrame == LENGTH_PREFIX_BYTES + frame.bytes().length;
+        if (whole) {
+            deliveredOfFirstFrame = 0;
+            outbound.remove();
+        }
+        other.receive(pieceBytes, whole ? frame : null);
+        if (!wasWritable && isWritable()) {
+            tell(Listener::onWritable);
+        }
+    }
+
+    private void accept() {
+        if (closed || !machine.isUp()) {
+            shutDown(true, true);
+            return;
+        }
+        loop = machine.loop();
+        hearsay = machine.process().tap(remote);
+        machine.sockets().add(this);
+        loop.run(() -> listener = machine.replica().accept(this));
+    }
+
+    private void receive(int bytes, Packet.@Nullable Frame completed) {
+        if (closed) {
+            if (outbound.isEmpty() && !other.closed && machine.isUp()) {
+                enqueue(new Packet.Close());
+            }
+            return;
+        }
+        tell(listener -> {
+            hearsay().heardBytes(timeline.nowMillis());
+            listener.onBytes(bytes);
+        });
+        if (completed != null) {
+            timeline.mix(Arrays.hashCode(completed.bytes()));
+            tell(listener -> {
+                hearsay().heard(completed.message(), completed.announced(), timeline.nowMillis());
+                network.delivered(remote, machine, completed.message());
+                listener.onFrame(completed.bytes());
+            });
+        }
+    }
+
+    private void tell(Consumer<Listener> news) {
+        if (loop != null) {
+            loop.run(() -> {
+                if (listener != null) {
+                    news.accept(listener);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package tideline.lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.sync.Role;
+import tideline.sync.Settings;
+import tideline.sync.State;
+
+/** Fails if one process ever claims a better state than the interface allows. A worse one only has to end in time. */
+final class StateAudit {
+    private final Ledger ledger;
+    private final Settings settings;
+    private final List<Hearsay> links = new ArrayList<>();
+    private boolean neverRestored;
+
+    StateAudit(Ledger ledger, Settings settings, boolean neverRestored) {
+        this.ledger = ledger;
+        this.settings = settings;
+        this.neverRestored = neverRestored;
+    }
+
+    Hearsay tap(Role peerRole) {
+        links.add(new Hearsay(peerRole));
+        return links.getLast();
+    }
+
+    /** Whether the disk started empty, and has yet to catch up from a depot that is not restoring. */
+    boolean neverRestored() {
+        return neverRestored;
+    }
+
+    void check(State state, WriteSet shown, long nowMillis) {
+        boolean linkedToDepot = false;
+        for (Hearsay link : links) {
+            if (neverRestored) {
+                link.crossOff(shown);
+                neverRestored = !link.hasVouched();
+            }
+            if (link.isUp(nowMillis)) {
+                linkedToDepot |= link.isToDepot();
+                if (state == State.CURRENT) {
+                    checkCurrent(link, shown, nowMillis);
+                }
+            }
+        }
+        links.removeIf(Hearsay::hasEnded);
+        if (state == State.CURRENT || state == State.CATCHING_UP) {
+            Violation.unless(linkedToDepot || settings.peers().isEmpty(), "it says %s with no depot in reach", state);
+        }
+        // A depot may also leave it in a new fleet, which no one process can judge. The scripted tests cover that.
+        if (neverRestored && settings.role() == Role.TRAIN) {
+            Violation.unless(state == State.RESTORING, "it says %s, but has not been restored", state);
+        }
+    }
+
+    private void checkCurrent(Hearsay link, WriteSet shown, long nowMillis) {
+        Violation.unless(!link.streamsFromRestoringDepot(), "it says current while its depot is restoring");
+        if (!link.overdue(nowMillis).isEmpty()) {
+            ledger.requireWithin(link.overdue(nowMillis), shown, "it says current, but lacks overdue writes");
+            link.crossOff(shown);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package tideline.lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.log.Extent;
+import tideline.log.Log;
+import tideline.log.Read;
+import tideline.record.Write;
+import tideline.record.block.Block;
+
+/**
+ * Holds one process's maps against what its log and store really contain, after every step that moved either. It reads
+ * each write back from the log once, and the whole log again after a restart.
+ */
+final class StorageAudit {
+    private final Ledger ledger;
+    private final String name;
+    private final Log log;
+    private final MemoryStore store;
+    private final Coverage nothing = new Coverage(new Lineage(), ClockMap.EMPTY);
+
+    /** The number of the write at each position, from {@code firstPosition}. */
+    private final List<Integer> numbers = new ArrayList<>();
+
+    private long firstPosition;
+    private WriteSet inLog = WriteSet.EMPTY;
+    private WriteSet held;
+    private WriteSet belowCutoff = WriteSet.EMPTY;
+    private @Nullable Extent checkedExtent;
+    private ClockMap checkedApplied = ClockMap.EMPTY;
+
+    /** @param held what this disk was known to hold before the process started */
+    StorageAudit(Ledger ledger, String name, Log log, MemoryStore store, WriteSet held) {
+        this.ledger = ledger;
+        this.name = name;
+        this.log = log;
+        this.store = store;
+        this.held = held;
+        this.firstPosition = log.extent().start();
+    }
+
+    /** What the newest map claims, all of it checked. */
+    WriteSet held() {
+        return held;
+    }
+
+    WriteSet inLog() {
+        return inLog;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Both are immutable, and most steps replace neither.
+    void check() {
+        Extent extent = log.extent();
+        if (extent != checkedExtent) {
+            readNewWrites(extent);
+            forgetTruncatedWrites(extent);
+            checkMaps(extent);
+            checkedExtent = extent;
+        }
+        if (store.applied() != checkedApplied) {
+            checkShown();
+            checkedApplied = store.applied();
+        }
+    }
+
+    private void readNewWrites(Extent extent) {
+        long position = firstPosition + numbers.size();
+        Violation.unless(position <= extent.end(), "the log's end went back");
+        while (position < extent.end()) {
+            if (!(log.read(position, extent.end(), nothing, Integer.MAX_VALUE) instanceof Read.Found found)) {
+                throw new Violation("the log cannot be read at " + position);
+            }
+            found.blocks().forEach(this::note);
+            position = found.next();
+            Violation.unless(position == firstPosition + numbers.size(), "the log skips writes before %d", position);
+        }
+    }
+
+    private void note(Block block) {
+        block.spans().openings().forEach(ledger::opened);
+        for (Write write : block.writes()) {
+            int number = ledger.logged(write, name);
+            Violation.unless(!inLog.contains(number), "%s is in the log twice", write.tag());
+            numbers.add(number);
+            inLog = inLog.plus(number);
+        }
+    }
+
+    private void forgetTruncatedWrites(Extent extent) {
+        List<Integer> truncated = numbers.subList(0, (int) (extent.start() - firstPosition));
+        if (!truncated.isEmpty()) {
+            WriteSet gone = WriteSet.of(truncated.stream().mapToInt(Integer::intValue));
+            ledger.requireWithin(gone, ledger.onSecondDisk(), "the log dropped writes that no peer has");
+            inLog = inLog.minus(gone);
+            truncated.clear();
+            firstPosition = extent.start();
+        }
+    }
+
+    private void checkMaps(Extent extent) {
+        if (checkedExtent == null || !extent.newest().equals(checkedExtent.newest())) {
+            WriteSet claimed = ledger.claimedBy(extent.newest());
+            ledger.requireWithin(held, claimed, "writes that were durable are gone");
+            ledger.reachedDisk(claimed.minus(held));
+            held = claimed;
+        }
+        if (checkedExtent == null || !extent.oldest().equals(checkedExtent.oldest())) {
+            belowCutoff = ledger.claimedBy(extent.oldest());
+        }
+        ledger.requireWithin(held, inLog.plus(store.onDisk().writes()), "the newest map says more than the disk holds");
+        ledger.requireWithin(held, inLog.plus(belowCutoff), "writes above the cutoff are not in the log");
+        ledger.requireWithin(inLog.plus(belowCutoff), held, "the newest map is behind the log");
+    }
+
+    private void checkShown() {
+        WriteSet shown = store.shown().writes();
+        WriteSet claimed = ledger.claimedBy(store.applied());
+        ledger.requireWithin(claimed, shown, "the applied map says more than readers see");
+        ledger.requireWithin(shown, claimed, "readers see more than the applied map says");
+        ledger.requireWithin(shown, inLog.plus(store.onDisk().writes()), "readers see writes that are not durable");
+    }
+}

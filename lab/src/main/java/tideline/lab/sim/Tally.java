@@ -1,0 +1,54 @@
+package tideline.lab.sim;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import tideline.sync.Event;
+
+/** How often each {@link Milestone} was reached. */
+final class Tally {
+    private final Map<Milestone, Long> counts = new EnumMap<>(Milestone.class);
+
+    Tally() {
+        Arrays.stream(Milestone.values()).forEach(milestone -> counts.put(milestone, 0L));
+    }
+
+    void count(Milestone milestone) {
+        add(milestone, 1);
+    }
+
+    void count(Event event) {
+        if (event instanceof Event.VerdictGiven given) {
+            count(Milestone.valueOf("VERDICT_" + given.verdict().kind().name()));
+        } else if (event instanceof Event.SnapshotOffered offer && offer.firstChunk() > 0) {
+            count(Milestone.SNAPSHOT_RESUMED);
+        } else if (event instanceof Event.SnapshotInstalled) {
+            count(Milestone.SNAPSHOT_INSTALLED);
+        } else if (event instanceof Event.LeaseBroken) {
+            count(Milestone.LEASE_BROKEN);
+        } else if (event instanceof Event.OldDisk) {
+            count(Milestone.OLD_DISK_NOTICED);
+        }
+    }
+
+    void add(Milestone milestone, long times) {
+        counts.merge(milestone, times, Long::sum);
+    }
+
+    void add(Tally other) {
+        other.counts.forEach(this::add);
+    }
+
+    long of(Milestone milestone) {
+        return counts.getOrDefault(milestone, 0L);
+    }
+
+    List<Milestone> neverReached() {
+        return counts.keySet().stream().filter(milestone -> of(milestone) == 0).toList();
+    }
+
+    Map<Milestone, Long> counts() {
+        return new EnumMap<>(counts);
+    }
+}
