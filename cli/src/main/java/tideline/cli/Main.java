@@ -49,7 +49,9 @@ import tideline.server.Units;
             "  demo       Runs a small fleet through tunnels, and checks that it converges.",
             "  bench      Measures catch-up, storms and local writes.",
             "  rig        Breaks a fleet of real processes, and checks the promises.",
-            "  simulate   Runs the protocol on virtual time, network and disk."
+            "  simulate   Runs the protocol on virtual time, network and disk.",
+            "  example    Shows the Java client at work: a tunnel, and a conflict.",
+            "  ycsb       Runs YCSB's workloads A to F against a small fleet."
         })
 public final class Main {
     @Option(

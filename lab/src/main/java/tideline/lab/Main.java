@@ -6,14 +6,23 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import tideline.lab.bench.BenchCommand;
 import tideline.lab.demo.DemoCommand;
+import tideline.lab.example.CrewInTunnel;
 import tideline.lab.rig.RigCommand;
 import tideline.lab.sim.SimulateCommand;
+import tideline.lab.ycsb.YcsbCommand;
 
 /** The commands of {@code bin/tideline} that exercise a fleet rather than serve in one. */
 @Command(
         name = "tideline",
         mixinStandardHelpOptions = true,
-        subcommands = {BenchCommand.class, DemoCommand.class, RigCommand.class, SimulateCommand.class})
+        subcommands = {
+            BenchCommand.class,
+            DemoCommand.class,
+            RigCommand.class,
+            CrewInTunnel.class,
+            YcsbCommand.class,
+            SimulateCommand.class
+        })
 public final class Main {
     private Main() {}
 
