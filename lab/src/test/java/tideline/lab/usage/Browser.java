@@ -1,0 +1,92 @@
+package tideline.lab.usage;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.support.ui.WebDriverWait;
+
+/** Headless Chromium, driven as a person would: each step waits until what it needs is on the screen. */
+final class Browser implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final ChromeDriver driver;
+
+    Browser() {
+        var options = new ChromeOptions()
+                .setBinary(installed("chromium"))
+                .addArguments("--headless", "--window-size=1280,900", "--disable-gpu", "--disable-quic")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        var service = new ChromeDriverService.Builder().usingDriverExecutable(installed("chromedriver"));
+        driver = new ChromeDriver(service.build(), options);
+    }
+
+    void open(String url) {
+        driver.get(url);
+    }
+
+    void awaitText(String selector, String text) {
+        patiently()
+                .withMessage(() -> selector + " should show '" + text + "' in:\n"
+                        + find("body").getText())
+                .until(_ -> find(selector).getText().contains(text));
+    }
+
+    void click(String selector) {
+        patiently().until(_ -> {
+            find(selector).click();
+            return true;
+        });
+    }
+
+    void type(String selector, String keys) {
+        patiently().until(_ -> find(selector).isDisplayed());
+        find(selector).sendKeys(keys);
+    }
+
+    int count(String selector) {
+        return driver.findElements(By.cssSelector(selector)).size();
+    }
+
+    Object run(String script, Object... arguments) {
+        return driver.executeScript(script, arguments);
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private WebElement find(String selector) {
+        return driver.findElement(By.cssSelector(selector));
+    }
+
+    private WebDriverWait patiently() {
+        var wait = new WebDriverWait(driver, PATIENCE, Duration.ofMillis(50));
+        wait.ignoring(StaleElementReferenceException.class);
+        return wait;
+    }
+
+    private static File installed(String command) {
+        Optional<Path> found = Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                .map(folder -> Path.of(folder, command))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(found.isPresent() || System.getenv("CI") != null, command + " is not installed");
+        return found.orElseThrow(() -> new AssertionError(command + " is not installed"))
+                .toFile();
+    }
+}

@@ -1,0 +1,145 @@
+package tideline.lab.usage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.client.Endpoint;
+import tideline.client.Json;
+import tideline.client.Range;
+import tideline.client.Tideline;
+import tideline.lab.fleet.Ports;
+import tideline.lab.fleet.ReplicaSpec;
+
+/** The real {@code bin/tideline}, in the bare locale of a cron job, against a replica with https and tokens. */
+class CommandLineIT {
+    private record Outcome(int exitCode, String out, String err) {}
+
+    @TempDir
+    private static Path folder;
+
+    @AutoClose
+    private static GuardedDepot depot;
+
+    @AutoClose
+    private static Tideline client;
+
+    @BeforeAll
+    static void start() throws Exception {
+        depot = GuardedDepot.start(folder, "https");
+        client = Tideline.connect(
+                Endpoint.at(depot.url()).withToken(GuardedDepot.WRITE_TOKEN).trusting(depot.authority()));
+    }
+
+    @Test
+    void aRecordComesBackAsItWasWritten() throws Exception {
+        String body = "{\"place\":\"Zürich ${HOME}\",\"wear\":1.10}";
+        String tag = tideline("put", "assets", "@Gleis 3/ü", body).out().strip();
+
+        Outcome read = tideline("get", "assets", "@Gleis 3/ü", "--wait-for", tag, "--json");
+
+        assertEquals("""
+                {"collection":"assets","id":"@Gleis 3/ü","body":%s,"tag":"%s","conflicts":{}}
+                """.formatted(body, tag), read.out());
+    }
+
+    @Test
+    void eachKindOfFailureHasItsOwnExitCode() throws Exception {
+        assertEquals(
+                1,
+                tideline("delete", "assets", "A1", "--token", GuardedDepot.READ_TOKEN)
+                        .exitCode());
+        assertEquals(2, tideline("put", "assets", "A1", "{").exitCode());
+        assertEquals(3, tideline("get", "assets", "A1").exitCode());
+        assertEquals(
+                4,
+                tideline("patch", "assets", "A2", "{}", "--wait-for=peer", "--timeout=10ms")
+                        .exitCode());
+        assertTrue(client.records("assets", Json.class).get("A2").isPresent());
+        assertEquals(
+                5,
+                tideline("status", "--url", "127.0.0.1:" + Ports.freeBlock(1)).exitCode());
+    }
+
+    @Test
+    void anExportToAFullDiskDoesNotClaimSuccess() throws Exception {
+        client.records("assets", Json.class).patch("A3", Map.of());
+
+        assertEquals(
+                1,
+                command("export").redirectOutput(new File("/dev/full")).start().waitFor());
+    }
+
+    @Test
+    void anImportThatStopsSaysWhereToGoOn() throws Exception {
+        String lines = IntStream.rangeClosed(1, 6000)
+                .mapToObj(n -> "{\"collection\":\"bulk\",\"id\":\"" + n + "\",\"body\":{\"n\":" + n + ".0}}\n")
+                .collect(joining());
+        Path file = Files.writeString(folder.resolve("bulk.ndjson"), lines.replace("5500.0", "oops"));
+
+        Outcome stopped = tideline("import", file.toString());
+        assertEquals(2, stopped.exitCode());
+        assertTrue(stopped.err().contains("line 5500") && stopped.err().contains("--skip 5000"), stopped.err());
+
+        Files.writeString(file, lines);
+        assertEquals(
+                "{\"writes\":1000}\n",
+                tideline("import", file.toString(), "--skip=5000", "--json").out());
+        assertEquals(6000, client.records("bulk", Json.class).scan(Range.ALL).count());
+        assertEquals(
+                6000,
+                tideline("export")
+                        .out()
+                        .lines()
+                        .filter(line -> line.contains(".0},\"tag\""))
+                        .count());
+    }
+
+    @Test
+    void anIdCannotSteerTheTerminal() throws Exception {
+        client.records("hostile", Json.class).patch("\033[2Jgone", Map.of());
+
+        String listed = tideline("scan", "hostile").out();
+
+        assertTrue(listed.contains("gone"));
+        assertFalse(listed.contains("\033"));
+    }
+
+    private static Outcome tideline(String... arguments) throws Exception {
+        Process process = command(arguments).start();
+        String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+        String err = new String(process.getErrorStream().readAllBytes(), UTF_8);
+        return new Outcome(process.waitFor(), out, err);
+    }
+
+    /** Arguments go through a script, since this JVM's own locale may not be able to pass them on. */
+    private static ProcessBuilder command(String... arguments) throws Exception {
+        String quoted = Stream.of(arguments).collect(joining("' '", " '", "'"));
+        Path script = Files.writeString(folder.resolve("command"), "exec \"$1\"" + quoted);
+        var builder = new ProcessBuilder(
+                "sh", script.toString(), ReplicaSpec.ownLauncher().toString());
+        builder.environment()
+                .putAll(Map.of(
+                        "LC_ALL",
+                        "C",
+                        "TIDELINE_URL",
+                        depot.url(),
+                        "TIDELINE_TOKEN",
+                        GuardedDepot.WRITE_TOKEN,
+                        "TIDELINE_CA",
+                        depot.authority().toString()));
+        return builder;
+    }
+}

@@ -1,0 +1,52 @@
+package tideline.lab.usage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.server.certs.Authority;
+
+/** A lone depot set up as in production: a config file, certificates, and a token for every call. */
+record GuardedDepot(Process process, String url, Path authority) implements AutoCloseable {
+    static final String READ_TOKEN = "read-0123456789abcdef";
+    static final String WRITE_TOKEN = "write-0123456789abcdef";
+
+    /** @param scheme {@code http} or {@code https} */
+    static GuardedDepot start(Path folder, String scheme) throws Exception {
+        Path certificates = Authority.create(folder.resolve("certs"), "test")
+                .issue("depot-1", List.of("127.0.0.1"), Duration.ofDays(1));
+        Files.write(folder.resolve("tokens"), List.of("read " + READ_TOKEN, "write " + WRITE_TOKEN));
+        Files.writeString(folder.resolve("tideline.conf"), """
+                name = depot-1
+                role = depot
+                data = data
+                listen = 127.0.0.1:0
+                http = 127.0.0.1:0
+                tokens = tokens
+                tls = %s
+                http-tls = %s
+                """.formatted(certificates, scheme.equals("https")));
+        Process process = new ProcessBuilder(ReplicaSpec.ownLauncher().toString(), "serve", "--config=tideline.conf")
+                .directory(folder.toFile())
+                .redirectError(Redirect.INHERIT)
+                .start();
+        String ready = process.inputReader(UTF_8).readLine();
+        assertNotNull(ready, "the depot did not start");
+        return new GuardedDepot(
+                process, ready.replaceAll(".*http=(\\S+).*", scheme + "://$1"), certificates.resolve("ca.pem"));
+    }
+
+    void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    @Override
+    public void close() {
+        kill();
+    }
+}

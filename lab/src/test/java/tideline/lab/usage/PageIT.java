@@ -1,0 +1,115 @@
+package tideline.lab.usage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.client.Endpoint;
+import tideline.client.Json;
+import tideline.client.Stored;
+import tideline.client.Tag;
+import tideline.client.Tideline;
+import tideline.lab.fleet.SmallFleet;
+
+class PageIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final String MARKUP = "<img src=x onerror='window.attacked=1'>";
+
+    @AutoClose
+    private static Browser browser;
+
+    @AutoClose
+    private static SmallFleet fleet;
+
+    @BeforeAll
+    static void start() throws Exception {
+        browser = new Browser();
+        fleet = SmallFleet.start(1);
+    }
+
+    @Test
+    void aConflictFromATunnelIsShownAndResolvedWithoutHarmToTheValueOrTheReader() {
+        SmallFleet.Train train = fleet.trains().getFirst();
+        String id = "../" + MARKUP;
+        Json crews = Json.parse("{\"__proto__\":[12345678901234567890.10,\"" + MARKUP + "\"]}");
+        browser.open(train.process().api().url());
+        browser.awaitText("#state", "Current");
+
+        train.link().cut();
+        train.link().reset();
+        Tag inTunnel = train.client().records("defects", Json.class).put(id, crews);
+        fleet.depot().records("defects", Json.class).patch(id, Map.of("__proto__", "the office's"));
+        browser.awaitText("#state", "Offline");
+        browser.awaitText("#sending", "1 write");
+        train.link().heal();
+        browser.awaitText("#state", "Current");
+        fleet.depot().after(inTunnel, PATIENCE).digest();
+
+        browser.open(fleet.depotUrl() + "/#conflicts");
+        browser.awaitText("#record .choice.busy", "12345678901234567890.10");
+        browser.awaitText("#record h2", id);
+        assertEquals(0, browser.count("main img"));
+        browser.click("#record .choice.busy button");
+        browser.awaitText("#record-note", "No record has a conflict");
+
+        Stored<Json> settled =
+                fleet.depot().records("defects", Json.class).get(id).orElseThrow();
+        assertEquals(crews, settled.body());
+        assertEquals(Map.of(), settled.conflicts());
+        assertNull(browser.run("return window.attacked"));
+    }
+
+    @Test
+    void aFleetOfThousandsShowsTheMostUrgentFirstAndFindsAnyOther() {
+        browser.open(fleet.depotUrl());
+        browser.awaitText("#fleet-rows", "train-1");
+
+        // Multiplies the one real link in the depot's answers.
+        browser.run("""
+                const real = window.fetch;
+                window.fetch = async (url, request) => {
+                  const answer = await real(url, request);
+                  if (!url.startsWith("v1/status")) return answer;
+                  const status = await answer.json();
+                  const trains = (first, total, describe) =>
+                    Array.from({ length: total }, (_, i) => ({ ...describe(i), peer: `train-${first + i}` }));
+                  const link = (i) => ({ ...status.links[0], up: true, peer_state: i < 700 ? "catching-up" : "current" });
+                  const absence = (i) => ({ silent_seconds: 60, seconds_until_snapshot: (399 - i) * 50 });
+                  return Response.json({ ...status, links: trains(1, 2000, link), absent: trains(2001, 400, absence) });
+                };
+                """);
+
+        browser.awaitText("#fleet-filters", "700 behind");
+        browser.awaitText("#fleet-filters", "400 silent");
+        browser.awaitText("#fleet-rows tr", "train-2399");
+        browser.awaitText("#fleet-rows tr", "in 50 s");
+        assertEquals(2400, browser.count("#mosaic i"));
+        assertEquals(50, browser.count("#fleet-rows tr"));
+        browser.type("#fleet-search", "train-2400");
+        browser.awaitText("#fleet-rows tr", "needs a snapshot");
+    }
+
+    @Test
+    void itAsksForATokenAndOwnsUpWhenTheReplicaIsGone(@TempDir Path folder) throws Exception {
+        try (var depot = GuardedDepot.start(folder, "http");
+                var client = Tideline.connect(Endpoint.at(depot.url()).withToken(GuardedDepot.WRITE_TOKEN))) {
+            client.records("assets", Json.class).patch("A1", Map.of("kind", "points"));
+
+            browser.open(depot.url() + "/#records");
+            browser.type("#token", "a-wrong-guess\n");
+            browser.awaitText("#sign-in-reason", "does not know that token");
+            browser.type("#token", GuardedDepot.READ_TOKEN + "\n");
+            browser.awaitText("#record", "points");
+            browser.awaitText("#state", "Current");
+
+            depot.kill();
+            browser.awaitText("#state-meaning", "does not answer");
+        }
+    }
+}
