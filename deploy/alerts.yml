@@ -1,0 +1,79 @@
+# Example Prometheus alerts. Scrape /metrics with a read token, under job="tideline", and give each target a `role`
+# label. Trains vanish into tunnels as a matter of course, so the alerts about absent trains come from their depots.
+groups:
+  - name: tideline
+    rules:
+      - alert: TidelineDepotDown
+        expr: up{job="tideline", role="depot"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its trains fail over; see 'Replacing a depot'."
+
+      - alert: TidelineDiskFull
+        expr: tideline_disk_full == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes. They resume by themselves once there is room."
+
+      - alert: TidelineDiskFilling
+        expr: predict_linear(tideline_disk_usable_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "At this rate {{ $labels.instance }} runs out of disk within six hours."
+
+      - alert: TidelineDepotNotCurrent
+        expr: tideline_state{role="depot", state="current"} == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is cut off or behind, and so are its trains."
+
+      - alert: TidelineWritesOnOneDiskOnly
+        expr: tideline_unsent_writes > 0 and ignoring(state) tideline_state{state="offline"} == 1
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value }} writes that no peer has. Do not wipe or retire it."
+
+      - alert: TidelineTrainNotKeepingUp
+        expr: tideline_link_peer_missing_writes > 1e6 and deriv(tideline_link_peer_missing_writes[10m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.peer }} falls further behind although it is linked: its link is too slow."
+
+      - alert: TidelineTrainFallingOffTheLog
+        expr: >-
+          max by (peer) (tideline_absent_seconds_until_snapshot) > 0 < 1800
+          unless on (peer) tideline_link_up == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.peer }} will need a snapshot unless it links within {{ $value | humanizeDuration }}."
+
+      - alert: TidelineCatchUpCutShort
+        expr: increase(tideline_broken_leases_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} dropped log that a catch-up still needed. Give its log more room."
+
+      - alert: TidelineClockAhead
+        expr: max(tideline_stamps_ahead_seconds) > 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Wall clocks differ by {{ $value | humanizeDuration }}. Look for clock_skew_millis in the depots' status."
+
+      - alert: TidelineCertificateExpiring
+        expr: tideline_certificate_expiry_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days; see 'Rotating certificates'."
+
+      - alert: TidelineSlowWrites
+        expr: histogram_quantile(0.99, rate(tideline_write_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Writes on {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99. Look at its disk."
