@@ -2,7 +2,6 @@ package tideline.record.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tideline.clock.ByteReader;
@@ -26,59 +25,47 @@ public final class Batch {
     static final int ROW_BYTES = 44;
 
     static final int FIELD_BYTES = 8;
-    static final int REPLACED_BYTES = 56;
 
-    private final int size;
-    private final long[] clocks;
-    private final long[] ticks;
-    private final long[] stamps;
-    private final List<Shape> shapes;
-    private final int[] shapeIndexes;
-    private final List<List<Replaced>> replaced;
-
-    private final byte[] text;
+    final Tags tags;
+    final long[] stamps;
+    final int[] shapeIndexes;
+    final Replacements replacements;
 
     /** {@link Slice}s of the text: for each row its id, and then its values. */
-    private final long[] cells;
+    final long[] cells;
 
-    private final int[] firstCells;
+    /** For each row, and for the one after the last, where its cells begin. */
+    final int[] firstCells;
 
-    Batch(
-            long[] clocks,
-            long[] ticks,
-            long[] stamps,
-            List<Shape> shapes,
-            int[] shapeIndexes,
-            List<List<Replaced>> replaced,
-            byte[] text,
-            long[] cells) {
-        this.size = replaced.size();
-        this.clocks = clocks;
-        this.ticks = ticks;
+    private final List<Shape> shapes;
+    private final byte[] text;
+
+    Batch(Tags tags, long[] stamps, List<Shape> shapes, int[] shapeIndexes, Replacements replacements, byte[] text, long[] cells) {
+        this.tags = tags;
         this.stamps = stamps;
         this.shapes = shapes;
         this.shapeIndexes = shapeIndexes;
-        this.replaced = replaced;
+        this.replacements = replacements;
         this.text = text;
         this.cells = cells;
-        this.firstCells = new int[size + 1];
+        this.firstCells = new int[size() + 1];
         int[] widths = new int[shapes.size()];
         Arrays.setAll(widths, shape -> 1 + shapes.get(shape).names().size());
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < size(); row++) {
             firstCells[row + 1] = firstCells[row] + widths[shapeIndexes[row]];
         }
     }
 
     public int size() {
-        return size;
+        return tags.size();
     }
 
     public long clock(int row) {
-        return clocks[row];
+        return tags.clock(row);
     }
 
     public long tick(int row) {
-        return ticks[row];
+        return tags.tick(row);
     }
 
     public long stamp(int row) {
@@ -122,7 +109,7 @@ public final class Batch {
     }
 
     public List<Replaced> replaced(int row) {
-        return replaced.get(row);
+        return replacements.of(row);
     }
 
     public Write write(int row) {
@@ -134,74 +121,53 @@ public final class Batch {
             fields[i] = new Field(shape.names().get(i), from == to ? null : Arrays.copyOfRange(text(), from, to));
         }
         Key key = new Key(shape.collection(), new String(text(), idOffset(row), idLength(row), UTF_8));
-        Tag tag = new Tag(clocks[row], ticks[row]);
+        Tag tag = new Tag(clock(row), tick(row));
         return new Write(tag, stamps[row], shape.op(), shape.merge(), key, List.of(fields), replaced(row));
-    }
-
-    long[] cells() {
-        return cells;
-    }
-
-    /** Also takes the row after the last. */
-    int firstCell(int row) {
-        return firstCells[row];
-    }
-
-    List<Tag> tags() {
-        List<Tag> tags = new ArrayList<>(size);
-        for (int row = 0; row < size; row++) {
-            tags.add(new Tag(clocks[row], ticks[row]));
-        }
-        return tags;
     }
 
     long highestStamp() {
         long highest = 0;
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < size(); row++) {
             highest = Math.max(highest, stamps[row]);
         }
         return highest;
     }
 
-    /** Stops counting once past {@link Block#MAX_BYTES}, since long lists of names can be shared many times over. */
     long rawBytes() {
         long[] ofShape = new long[shapes.size()];
         Arrays.setAll(ofShape, shape -> shapes.get(shape).rawBytes());
-        long total = Slice.totalLength(cells);
-        for (int row = 0; row < size && total <= Block.MAX_BYTES; row++) {
-            total += ofShape[shapeIndexes[row]] + rawBytesOf(replaced(row));
+        long total = Slice.totalLength(cells) + replacements.rawBytes();
+        for (int shape : shapeIndexes) {
+            total += ofShape[shape];
         }
         return total;
     }
 
-    static long rawBytesOf(List<Replaced> replaced) {
-        long total = 0;
-        for (int i = 0; i < replaced.size() && total <= Block.MAX_BYTES; i++) {
-            total += REPLACED_BYTES + Names.rawBytes(replaced.get(i).fields());
-        }
-        return total;
-    }
-
-    /** Throws {@link MalformedException} unless every row, given a legal shape, is one that a replica could have made. */
+    /** Throws {@link MalformedException} unless, given legal shapes, a replica could have made every one of these. */
     void check() {
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < size(); row++) {
             MalformedException.unless(Stamps.isLegal(stamps[row]), "illegal stamp");
-            int idLength = idLength(row);
-            MalformedException.unless(idLength > 0 && idLength <= Key.MAX_ID_BYTES, "id is empty or too long");
-            MalformedException.unless(Syntax.isUtf8(text, idOffset(row), idLength), "id is not UTF-8");
+            MalformedException.unless(isId(cells[firstCells[row]]), "illegal id");
             for (int cell = firstCells[row] + 1; cell < firstCells[row + 1]; cell++) {
-                int length = Slice.length(cells[cell]);
-                MalformedException.unless(
-                        length == 0
-                                ? shape(row).op() == Op.PATCH
-                                : Syntax.isJson(text, Slice.offset(cells[cell]), length),
-                        "value is not one line of JSON");
-            }
-            List<Replaced> entries = replaced(row);
-            for (int i = 0; i < entries.size(); i++) {
-                long tick = entries.get(i).tag().tick();
-                MalformedException.unless(tick > 0 && tick <= ByteReader.MAX_TICK, "replaces an illegal tick");
+                boolean removal = Slice.length(cells[cell]) == 0;
+                MalformedException.unless(removal ? shape(row).op() == Op.PATCH : isValue(cells[cell]), "illegal value");
             }
         }
+        for (Replaced entry : replacements.entries()) {
+            long tick = entry.tag().tick();
+            MalformedException.unless(tick > 0 && tick <= ByteReader.MAX_TICK, "replaces an illegal tick");
+        }
+    }
+
+    private boolean isId(long id) {
+        return Slice.length(id) > 0
+                && Slice.length(id) <= Key.MAX_ID_BYTES
+                && (Slice.isAscii(text, id) || Syntax.isUtf8(text, Slice.offset(id), Slice.length(id)));
+    }
+
+    private boolean isValue(long value) {
+        int start = Slice.offset(value);
+        boolean plainNumber = text[start] != '0' && Digits.end(text, start, Slice.end(value)) == Slice.end(value);
+        return plainNumber || Syntax.isJson(text, start, Slice.length(value));
     }
 }

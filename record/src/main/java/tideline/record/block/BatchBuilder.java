@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.Clock;
 import tideline.clock.MalformedException;
 import tideline.record.Field;
 import tideline.record.Replaced;
@@ -26,17 +28,18 @@ final class BatchBuilder {
 
     private static final byte[] REMOVAL = {};
 
-    private final long[] clocks;
-    private final long[] ticks;
+private final Tags.Builder tags;
     private final long[] stamps;
     private final int[] shapeIndexes;
-    private final List<List<Replaced>> replaced;
+    private final int[] firstReplaced;
+private final List<Replaced> replaced = new ArrayList<>();
     private final List<Shape> shapes = new ArrayList<>();
     private final Longs rawBytesOfShape = new Longs(4);
     private final Map<Shape, Integer> indexOfShape = new HashMap<>();
     private final Longs cells;
     private byte[] text;
-    private int textBytes;
+private int size;
+private int textBytes;
     private long rawBytesBesideText;
     private long listedNames;
 
@@ -48,11 +51,10 @@ final class BatchBuilder {
     /** @param writesLeft at least as many as will be added */
     BatchBuilder(long writesLeft) {
         int capacity = (int) Math.min(writesLeft, Block.MAX_WRITES);
-        clocks = new long[capacity];
-        ticks = new long[capacity];
+tags = new Tags.Builder(capacity);
         stamps = new long[capacity];
         shapeIndexes = new int[capacity];
-        replaced = new ArrayList<>(capacity);
+        firstReplaced = new int[capacity + 1];
         cells = new Longs(5 * capacity);
         text = new byte[48 * capacity + Slice.SLACK];
     }
@@ -78,36 +80,37 @@ final class BatchBuilder {
             shapeNumbers[shape] = indexOf(batch.shape(row)) + 1;
         }
         addRow(batch.clock(row), batch.tick(row), batch.stamp(row), shapeNumbers[shape] - 1, batch.replaced(row));
-        for (int cell = batch.firstCell(row); cell < batch.firstCell(row + 1); cell++) {
-            long slice = batch.cells()[cell];
+        for (int cell = batch.firstCells[row]; cell < batch.firstCells[row + 1]; cell++) {
+            long slice = batch.cells[cell];
             int at = claimCell(Slice.length(slice));
             Slice.copy(batch.text(), slice, text, at);
         }
     }
 
     boolean isFull() {
-        return replaced.size() == clocks.length
+        return size == stamps.length
                 || textBytes >= FULL_TEXT_BYTES
                 || textBytes + rawBytesBesideText >= FULL_RAW_BYTES
                 || listedNames >= FULL_NAMES;
     }
 
-    Batch build() {
+    Batch build(LongFunction<Clock> openingOf) {
         MalformedException.unless(listedNames <= Names.MAX_LISTED, "a write names too many fields");
-        return new Batch(clocks, ticks, stamps, shapes, shapeIndexes, replaced, text, cells.toArray());
+        return new Batch(tags.build(openingOf), stamps, shapes, Arrays.copyOf(shapeIndexes, size), new Replacements(firstReplaced, replaced.toArray(Replaced[]::new)), text, cells.toArray());
     }
 
     private void addRow(long clock, long tick, long stamp, int shape, List<Replaced> replaces) {
-        int row = replaced.size();
-        clocks[row] = clock;
-        ticks[row] = tick;
-        stamps[row] = stamp;
-        shapeIndexes[row] = shape;
-        replaced.add(replaces);
-        rawBytesBesideText += rawBytesOfShape.get(shape) + Batch.rawBytesOf(replaces);
+        tags.add(clock, tick);
+        stamps[size] = stamp;
+        shapeIndexes[size] = shape;
+        rawBytesBesideText += rawBytesOfShape.get(shape);
         for (int i = 0; i < replaces.size(); i++) {
-            listedNames += replaces.get(i).fields().size();
+            Replaced entry = replaces.get(i);
+            replaced.add(entry);
+            rawBytesBesideText += Replacements.rawBytes(entry);
+            listedNames += entry.fields().size();
         }
+        firstReplaced[++size] = replaced.size();
     }
 
     private void addCell(byte[] bytes) {

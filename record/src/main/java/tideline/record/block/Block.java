@@ -1,13 +1,13 @@
 package tideline.record.block;
 
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
-import tideline.clock.Clock;
 import tideline.clock.MalformedException;
 import tideline.clock.Spans;
 import tideline.record.Write;
@@ -23,10 +23,16 @@ public final class Block {
 
     public static final int MAX_WRITES = 1 << 16;
 
+    /** Whoever bounds the bytes of the blocks that it holds thereby bounds their spare batches too. */
+    private static final int MAX_SPARE_GROWTH = 24;
+
     private final byte[] bytes;
     private final Header header;
     private final int writeCount;
     private final int bodyOffset;
+
+    /** What {@link #verify} decoded, until someone takes it. Threads that race for it may both get it. */
+    private volatile @Nullable SoftReference<Batch> spare;
 
     private Block(byte[] bytes, Header header, int bodyOffset) {
         this.bytes = bytes;
@@ -50,15 +56,15 @@ public final class Block {
         }
     }
 
-    static Block encode(Batch batch, LongFunction<Clock> openingOf) {
+    static Block encode(Batch batch) {
         long rawBytes = batch.rawBytes();
         MalformedException.unless(rawBytes <= MAX_BYTES, "a write is too large for a block");
-        Header header = new Header((int) rawBytes, batch.highestStamp(), Spans.of(batch.tags(), openingOf));
+        Header header = new Header((int) rawBytes, batch.highestStamp(), batch.tags.spans);
         ByteWriter out = new ByteWriter(256 + 20 * batch.size());
         try (Packer packer = new Packer(out)) {
             header.writeTo(packer);
             int bodyOffset = out.size();
-            Body.write(batch, header.spans(), packer);
+            Body.write(batch, packer);
             out.fixedInt(checksum(out.buffer(), out.size()));
             MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
             return new Block(out.toBytes(), header, bodyOffset);
@@ -94,21 +100,23 @@ public final class Block {
      * @throws MalformedException if not
      */
     public void verify() {
-        Batch batch = batch();
+        Batch batch = decode();
         MalformedException.unless(batch.highestStamp() == highestStamp(), "highest stamp does not match the header");
         batch.check();
-    }
-
-    /** Decodes the block anew. */
-    public Batch batch() {
-        try (Unpacker unpacker = new Unpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
-            Batch batch = Body.read(header, unpacker);
-            MalformedException.unless(batch.rawBytes() == rawBytes(), "size does not match the header");
-            return batch;
+        if (rawBytes() <= (long) MAX_SPARE_GROWTH * bytes.length) {
+            spare = new SoftReference<>(batch);
         }
     }
 
-    /** Decodes the block anew, into objects. */
+    /** Decodes the block. The first call after {@link #verify} usually gets that one's work for nothing. */
+    public Batch batch() {
+        SoftReference<Batch> kept = spare;
+        spare = null;
+        Batch batch = kept == null ? null : kept.get();
+        return batch == null ? decode() : batch;
+    }
+
+    /** As {@link #batch}, as objects. */
     public List<Write> writes() {
         return IntStream.range(0, writeCount).mapToObj(batch()::write).toList();
     }
@@ -126,6 +134,14 @@ public final class Block {
     @Override
     public String toString() {
         return "block of " + writeCount + " writes in " + bytes.length + " bytes";
+    }
+
+    private Batch decode() {
+        try (Unpacker unpacker = new Unpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
+            Batch batch = Body.read(header, unpacker);
+            MalformedException.unless(batch.rawBytes() == rawBytes(), "size does not match the header");
+            return batch;
+        }
     }
 
     private static int checksum(byte[] bytes, int length) {

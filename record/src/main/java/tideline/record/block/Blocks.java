@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import tideline.clock.Clock;
 import tideline.clock.Coverage;
@@ -28,10 +29,10 @@ public final class Blocks {
             while (!builder.isFull()) {
                 builder.add(writes.get(next++));
             }
-            Batch batch = builder.build();
+            Batch batch = builder.build(lineage::require);
             batch.shapes().forEach(Shape::check);
             batch.check();
-            blocks.add(Block.encode(batch, lineage::require));
+            blocks.add(Block.encode(batch));
         }
         return blocks;
     }
@@ -61,6 +62,7 @@ public final class Blocks {
             return List.copyOf(blocks);
         }
         Map<Long, Clock> openings = new HashMap<>();
+LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
         List<Block> packed = new ArrayList<>();
         long left = wanted;
         BatchBuilder builder = new BatchBuilder(left);
@@ -72,7 +74,7 @@ public final class Blocks {
                     builder.add(batch, row);
                     left--;
                     if (builder.isFull()) {
-                        packed.add(Block.encode(builder.build(), clock -> Objects.requireNonNull(openings.get(clock))));
+packed.add(Block.encode(builder.build(openingOf)));
                         builder = new BatchBuilder(left);
                     }
                 }

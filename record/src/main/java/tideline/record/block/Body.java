@@ -1,13 +1,10 @@
 package tideline.record.block;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
-import tideline.clock.LongTable;
 import tideline.clock.MalformedException;
-import tideline.clock.Spans;
 import tideline.record.block.Layout.Column;
 
 /**
@@ -17,13 +14,13 @@ import tideline.record.block.Layout.Column;
 final class Body {
     private Body() {}
 
-    static void write(Batch batch, Spans spans, Packer packer) {
+    static void write(Batch batch, Packer packer) {
         ByteWriter literals = new ByteWriter(128 + batch.size());
         ByteWriter columns = new ByteWriter(128 + 16 * batch.size());
         try (Packer columnPacker = new Packer(columns)) {
-            writeColumns(batch, spans, columnPacker, literals);
+            writeColumns(batch, columnPacker, literals);
         }
-        packer.out.varLong(literals.size()).varLong(Slice.totalLength(batch.cells()));
+        packer.out.varLong(literals.size()).varLong(Slice.totalLength(batch.cells));
         packer.bytes(literals.buffer(), literals.size());
         packer.out.raw(columns.buffer(), 0, columns.size());
     }
@@ -41,28 +38,16 @@ final class Body {
         return batch;
     }
 
-    private static void writeColumns(Batch batch, Spans spans, Packer packer, ByteWriter literals) {
-        LongTable clockNumbers = new LongTable(spans.size());
-        for (int span = 0; span < spans.size(); span++) {
-            clockNumbers.raise(spans.clock(span), span + 1L);
-        }
-        int[] spanOfRow = new int[batch.size()];
-        long[] stamps = new long[batch.size()];
-        int[] shapeIndexes = new int[batch.size()];
-        for (int row = 0; row < batch.size(); row++) {
-            spanOfRow[row] = (int) clockNumbers.get(batch.clock(row)) - 1;
-            stamps[row] = batch.stamp(row);
-            shapeIndexes[row] = batch.shapeIndex(row);
-        }
+    private static void writeColumns(Batch batch, Packer packer, ByteWriter literals) {
         literals.list(batch.shapes(), Shape::writeTo);
-        packer.numbers(shapeIndexes);
-        TagColumns.writeSpanOfRow(spanOfRow, spans, packer);
-        Origins origins = TagColumns.writeStamps(stamps, spanOfRow, spans, packer);
-        int[][] rowsOfShape = Groups.of(shapeIndexes, batch.shapes().size());
-        new ReplacedColumns(spans, spanOfRow, rowsOfShape).write(batch, clockNumbers, packer, literals);
+        packer.numbers(batch.shapeIndexes);
+        batch.tags.writeTo(packer);
+        Origins origins = StampColumns.write(batch.stamps, batch.tags, packer);
+        int[][] rowsOfShape = Groups.of(batch.shapeIndexes, batch.shapes().size());
+        new ReplacedColumns(batch.tags, rowsOfShape).write(batch.replacements, packer, literals);
         TextWriter writer = new TextWriter(batch.text(), origins, packer, literals);
-        for (Column column : new Layout(batch.shapes(), shapeIndexes, rowsOfShape).columns) {
-            long[] values = Groups.pick(batch.cells(), column.cells);
+        for (Column column : new Layout(batch.shapes(), batch.shapeIndexes, rowsOfShape).columns) {
+            long[] values = Groups.pick(batch.cells, column.cells);
             if (column.holdsIds) {
                 IdColumn.write(values, column.rows, writer);
             } else {
@@ -72,18 +57,17 @@ final class Body {
     }
 
     private static Batch readColumns(Header header, Unpacker unpacker, byte[] text, ByteReader literals) {
-        Spans spans = header.spans();
-        int rowCount = (int) spans.writeCount();
+int rowCount = (int) header.spans().writeCount();
         Names names = new Names(text, literals);
         List<Shape> shapes = readShapes(names, rowCount);
         int[] shapeIndexes = unpacker.below(shapes.size(), rowCount);
         int[][] rowsOfShape = Groups.of(shapeIndexes, shapes.size());
         long[] cells = new long[countCells(shapes, rowsOfShape, header.rawBytes())];
-        int[] spanOfRow = TagColumns.readSpanOfRow(rowCount, spans, unpacker);
+        Tags tags = Tags.readFrom(unpacker, header.spans());
         long[] stamps = new long[rowCount];
-        Origins origins = TagColumns.readStamps(stamps, spanOfRow, spans, unpacker);
-        var replaced = new ReplacedColumns(spans, spanOfRow, rowsOfShape)
-                .read(unpacker, names, header.rawBytes() / Batch.REPLACED_BYTES);
+        Origins origins = StampColumns.read(stamps, tags, unpacker);
+        int maxReplaced = header.rawBytes() / Replacements.ENTRY_BYTES;
+        Replacements replacements = new ReplacedColumns(tags, rowsOfShape).read(unpacker, names, maxReplaced);
         TextReader reader = new TextReader(text, literals, origins, unpacker);
         for (Column column : new Layout(shapes, shapeIndexes, rowsOfShape).columns) {
             long[] values = column.holdsIds ? IdColumn.read(column.rows, reader) : reader.read(column.rows);
@@ -91,10 +75,7 @@ final class Body {
                 cells[column.cells[i]] = values[i];
             }
         }
-        long[] clocks = new long[rowCount];
-        Arrays.setAll(clocks, row -> spans.clock(spanOfRow[row]));
-        long[] ticks = TagColumns.ticks(spanOfRow, spans);
-        return new Batch(clocks, ticks, stamps, shapes, shapeIndexes, replaced, text, cells);
+return new Batch(tags, stamps, shapes, shapeIndexes, replacements, text, cells);
     }
 
     private static List<Shape> readShapes(Names names, int rowCount) {

@@ -42,6 +42,10 @@ final class Dictionary {
         return entries.size();
     }
 
+    long entry(int number) {
+return entries.get(number);
+}
+
     long[] entries() {
         return entries.toArray();
     }

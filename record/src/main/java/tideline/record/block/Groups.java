@@ -31,6 +31,11 @@ final class Groups {
         return places;
     }
 
+    /** As {@link #pick} for the places of one group, but with no copy if that is all of them. */
+    static int[] select(int[] values, int[] group) {
+        return group.length == values.length ? values : pick(values, group);
+    }
+
     static int[] pick(int[] values, int[] places) {
         int[] picked = new int[places.length];
         for (int i = 0; i < places.length; i++) {

@@ -41,10 +41,11 @@ final class IdColumn {
         }
         IdColumn column = new IdColumn(writer.text, ids, writer.origins.previousOfWriter(rows));
         Dictionary newIds = new Dictionary(writer.text, ids.length / 2);
+        byte[] tails = column.tails();
         int[] newRows = new int[ids.length];
         long[] codes = new long[ids.length];
         for (int i = 0; i < ids.length; i++) {
-            int code = column.successorCode(i);
+            int code = column.successorCode(i, tails);
             if (code == NEW) {
                 int known = newIds.size();
                 int number = newIds.add(ids[i]);
@@ -94,13 +95,13 @@ final class IdColumn {
     }
 
     /** Or {@link #NEW} if no code makes it a successor. */
-    private int successorCode(int i) {
-        if (follows(i, runEndBefore(i))) {
+    private int successorCode(int i, byte[] tails) {
+        if (follows(i, runEndBefore(i), tails)) {
             return CONTINUES_RUN;
         }
         int earlier = previousOfWriter[i];
         for (int code = STARTS_RUN; code < REPEATS && earlier >= 0; code++, earlier = previousOfWriter[earlier]) {
-            if (follows(i, earlier)) {
+            if (follows(i, earlier, tails)) {
                 return code;
             }
         }
@@ -124,8 +125,20 @@ final class IdColumn {
         runEnds[i] = isSuccessor(code) ? i : runEndBefore(i);
     }
 
-    private boolean follows(int i, int earlier) {
-        if (earlier < 0 || Slice.length(ids[i]) != Slice.length(ids[earlier])) {
+    /** The last two characters of each id, read as a number below 100. A successor's is one more. */
+    private byte[] tails() {
+        byte[] tails = new byte[ids.length];
+        for (int i = 0; i < ids.length; i++) {
+            int end = Slice.end(ids[i]);
+            int tens = Slice.length(ids[i]) > 1 ? text[end - 2] & 0xff : 0;
+            tails[i] = (byte) ((10 * tens + (text[end - 1] & 0xff)) % 100);
+        }
+        return tails;
+    }
+
+    /** The tails rule out nearly all others without a visit to their text, which would miss the cache. */
+    private boolean follows(int i, int earlier, byte[] tails) {
+        if (earlier < 0 || tails[i] != (tails[earlier] + 1) % 100 || Slice.length(ids[i]) != Slice.length(ids[earlier])) {
             return false;
         }
         int id = Slice.offset(ids[i]);

@@ -11,19 +11,28 @@ final class Origins {
     /** For each span, one more than its last place in the column at hand. All zeros between calls. */
     private final int[] lastPlaces;
 
-    Origins(int spanCount, int[] spanOfRow, long[] millisOfRow) {
+    private Origins(int spanCount, int[] spanOfRow, long[] millisOfRow) {
         this.spanOfRow = spanOfRow;
         this.millisOfRow = millisOfRow;
         this.lastPlaces = new int[spanCount];
     }
 
-    /** For the column of spans itself, before which nothing is known. */
+    static Origins of(Tags tags, long[] millisOfRow) {
+        return new Origins(tags.spans.size(), tags.spanOfRow, millisOfRow);
+    }
+
+    /** For the stamps themselves: every time counts as 0. */
+    static Origins untimed(Tags tags) {
+        return of(tags, new long[0]);
+    }
+
+    /** For the tags themselves: there also seems to be one writer. */
     static Origins unknown(int rowCount) {
-        return new Origins(1, new int[rowCount], new long[rowCount]);
+        return new Origins(1, new int[rowCount], new long[0]);
     }
 
     long millis(int row) {
-        return millisOfRow[row];
+        return millisOfRow.length == 0 ? 0 : millisOfRow[row];
     }
 
     /** For each of these rows, the place among them of the same writer's previous one, or -1. */

@@ -1,8 +1,6 @@
 package tideline.record.block;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,101 +20,113 @@ import tideline.record.Replaced;
 final class ReplacedColumns {
     private record Scope(List<String> fields, boolean presence) {}
 
-    private static final Replaced[] NONE = {};
-
     private final Spans spans;
     private final int[] spanOfRow;
     private final int[][] rowsOfShape;
 
-    ReplacedColumns(Spans spans, int[] spanOfRow, int[][] rowsOfShape) {
-        this.spans = spans;
-        this.spanOfRow = spanOfRow;
+    ReplacedColumns(Tags tags, int[][] rowsOfShape) {
+        this.spans = tags.spans;
+        this.spanOfRow = tags.spanOfRow;
         this.rowsOfShape = rowsOfShape;
     }
 
-    /** @param clockNumbers for each clock of the spans, one more than its place; outsiders are added to it */
-    void write(Batch batch, LongTable clockNumbers, Packer packer, ByteWriter literals) {
-        long[] counts = new long[batch.size()];
-        long[] latestTicks = ticksBefore();
+    void write(Replacements replacements, Packer packer, ByteWriter literals) {
+        Replaced[] entries = replacements.entries();
         Map<Scope, Integer> scopes = new LinkedHashMap<>();
-        Longs outsiders = new Longs(0);
-        Longs scopeColumn = new Longs(0);
-        Longs clockColumn = new Longs(0);
-        Longs tickColumn = new Longs(0);
-        for (int row = 0; row < batch.size(); row++) {
-            latestTicks[spanOfRow[row]]++;
-            List<Replaced> replaced = batch.replaced(row);
-            counts[row] = replaced.size();
-            for (int i = 0; i < counts[row]; i++) {
-                Replaced entry = replaced.get(i);
-                int clock = placeOf(entry.tag().clock(), clockNumbers, outsiders);
-                long tick = entry.tag().tick();
-                scopeColumn.add(
-                        scopes.computeIfAbsent(new Scope(entry.fields(), entry.presence()), _ -> scopes.size()));
-                clockColumn.add(clock);
-                tickColumn.add(clock < spans.size() ? Series.zigzag(latestTicks[clock] - tick) : tick);
-            }
+        long[] scopeColumn = new long[entries.length];
+        for (int i = 0; i < entries.length; i++) {
+            Scope scope = new Scope(entries[i].fields(), entries[i].presence());
+            scopeColumn[i] = scopes.computeIfAbsent(scope, _ -> scopes.size());
         }
         packer.out.varLong(scopes.size());
-        if (!scopes.isEmpty()) {
-            scopes.keySet().forEach(scope -> Names.write(scope.fields(), literals.bool(scope.presence())));
-            for (int[] rows : rowsOfShape) {
-                packer.numbers(Groups.pick(counts, rows));
-            }
-            packer.out.varLong(outsiders.size());
-            Arrays.stream(outsiders.toArray()).forEach(packer.out::fixedLong);
-            packer.numbers(scopeColumn.toArray());
-            packer.numbers(clockColumn.toArray());
-            packer.numbers(tickColumn.toArray());
+        if (scopes.isEmpty()) {
+            return;
         }
+        scopes.keySet().forEach(scope -> Names.write(scope.fields(), literals.bool(scope.presence())));
+        for (int[] rows : rowsOfShape) {
+            long[] counts = new long[rows.length];
+            Arrays.setAll(counts, i -> replacements.count(rows[i]));
+            packer.numbers(counts);
+        }
+        packer.numbers(scopeColumn);
+        writeTags(replacements, packer);
     }
 
-    List<List<Replaced>> read(Unpacker unpacker, Names names, int maxEntries) {
+    Replacements read(Unpacker unpacker, Names names, int maxEntries) {
         Scope[] scopes = new Scope[(int) unpacker.in.upTo(maxEntries)];
         if (scopes.length == 0) {
-            return Collections.nCopies(spanOfRow.length, List.of());
+            return new Replacements(new int[spanOfRow.length + 1], new Replaced[0]);
         }
         for (int i = 0; i < scopes.length; i++) {
             boolean presence = names.in.bool();
             scopes[i] = new Scope(names.read(), presence);
         }
-        int[] counts = readCounts(unpacker, maxEntries);
-        long[] outsiders = new long[unpacker.in.count(Long.BYTES)];
-        Arrays.setAll(outsiders, _ -> unpacker.in.fixedLong());
-        int total = Arrays.stream(counts).sum();
-        int[] scopeColumn = unpacker.below(scopes.length, total);
-        int[] clockColumn = unpacker.below(spans.size() + outsiders.length, total);
-        long[] tickColumn = unpacker.numbers(total);
-        long[] latestTicks = ticksBefore();
-        List<List<Replaced>> replaced = new ArrayList<>(counts.length);
-        for (int row = 0, next = 0; row < counts.length; row++) {
-            latestTicks[spanOfRow[row]]++;
-            Replaced[] entries = counts[row] == 0 ? NONE : new Replaced[counts[row]];
-            for (int i = 0; i < entries.length; i++, next++) {
-                int clock = clockColumn[next];
-                Tag tag = clock < spans.size()
-                        ? new Tag(spans.clock(clock), latestTicks[clock] - Series.unzigzag(tickColumn[next]))
-                        : new Tag(outsiders[clock - spans.size()], tickColumn[next]);
-                Scope scope = scopes[scopeColumn[next]];
-                entries[i] = new Replaced(tag, scope.fields(), scope.presence());
-            }
-            replaced.add(List.of(entries));
+        int[] firsts = readFirsts(unpacker, maxEntries);
+        int[] scopeColumn = unpacker.below(scopes.length, firsts[spanOfRow.length]);
+        Tag[] tags = readTags(firsts, unpacker);
+        Replaced[] entries = new Replaced[tags.length];
+        for (int i = 0; i < entries.length; i++) {
+            Scope scope = scopes[scopeColumn[i]];
+            entries[i] = new Replaced(tags[i], scope.fields(), scope.presence());
         }
-        return replaced;
+        return new Replacements(firsts, entries);
     }
 
-    private int[] readCounts(Unpacker unpacker, int maxEntries) {
-        int[] counts = new int[spanOfRow.length];
-        long total = 0;
-        for (int[] rows : rowsOfShape) {
-            int[] ofShape = unpacker.below(maxEntries + 1, rows.length);
-            for (int i = 0; i < rows.length; i++) {
-                counts[rows[i]] = ofShape[i];
-                total += ofShape[i];
+    private void writeTags(Replacements replacements, Packer packer) {
+        LongTable clockNumbers = new LongTable(spans.size());
+        for (int span = 0; span < spans.size(); span++) {
+            clockNumbers.raise(spans.clock(span), span + 1L);
+        }
+        Longs outsiders = new Longs(0);
+        long[] clocks = new long[replacements.entries().length];
+        long[] ticks = new long[clocks.length];
+        long[] latestTicks = ticksBefore();
+        for (int row = 0, i = 0; i < clocks.length; row++) {
+            latestTicks[spanOfRow[row]]++;
+            for (; i < replacements.firsts()[row + 1]; i++) {
+                Tag tag = replacements.entries()[i].tag();
+                int clock = placeOf(tag.clock(), clockNumbers, outsiders);
+                clocks[i] = clock;
+                ticks[i] = clock < spans.size() ? Series.zigzag(latestTicks[clock] - tag.tick()) : tag.tick();
             }
         }
-        MalformedException.unless(total <= maxEntries, "replaces more than the block declares");
-        return counts;
+        packer.out.varLong(outsiders.size());
+        Arrays.stream(outsiders.toArray()).forEach(packer.out::fixedLong);
+        packer.numbers(clocks);
+        packer.numbers(ticks);
+    }
+
+    private Tag[] readTags(int[] firsts, Unpacker unpacker) {
+        long[] outsiders = new long[unpacker.in.count(Long.BYTES)];
+        Arrays.setAll(outsiders, _ -> unpacker.in.fixedLong());
+        Tag[] tags = new Tag[firsts[spanOfRow.length]];
+        int[] clocks = unpacker.below(spans.size() + outsiders.length, tags.length);
+        long[] ticks = unpacker.numbers(tags.length);
+        long[] latestTicks = ticksBefore();
+        for (int row = 0, i = 0; i < tags.length; row++) {
+            latestTicks[spanOfRow[row]]++;
+            for (; i < firsts[row + 1]; i++) {
+                tags[i] = clocks[i] < spans.size()
+                        ? new Tag(spans.clock(clocks[i]), latestTicks[clocks[i]] - Series.unzigzag(ticks[i]))
+                        : new Tag(outsiders[clocks[i] - spans.size()], ticks[i]);
+            }
+        }
+        return tags;
+    }
+
+    private int[] readFirsts(Unpacker unpacker, int maxEntries) {
+        int[] firsts = new int[spanOfRow.length + 1];
+        for (int[] rows : rowsOfShape) {
+            int[] counts = unpacker.below(maxEntries + 1, rows.length);
+            for (int i = 0; i < rows.length; i++) {
+                firsts[rows[i] + 1] = counts[i];
+            }
+        }
+        for (int row = 1; row < firsts.length; row++) {
+            firsts[row] += firsts[row - 1];
+            MalformedException.unless(firsts[row] <= maxEntries, "replaces more than the block declares");
+        }
+        return firsts;
     }
 
     private int placeOf(long clock, LongTable clockNumbers, Longs outsiders) {

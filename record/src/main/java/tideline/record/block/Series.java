@@ -1,6 +1,7 @@
 package tideline.record.block;
 
 import java.util.Arrays;
+import tideline.clock.ByteReader;
 
 /**
  * A column of numbers, stored as the errors of whichever forecast does best on a sample. Arithmetic wraps, so a wild
@@ -40,46 +41,53 @@ final class Series {
 
     /** @param rows the row that each number comes from */
     static void write(long[] values, int[] rows, Origins origins, Packer packer) {
-        Series series = new Series(values, rows, origins);
-        Forecast forecast = values.length < LEAST_TO_FORECAST ? Forecast.NONE : series.chooseForecast();
-        if (values.length >= LEAST_TO_FORECAST) {
-            packer.out.oneByte(forecast.ordinal());
+        if (values.length < LEAST_TO_FORECAST) {
+            packer.numbers(values);
+            return;
         }
-        packer.numbers(forecast == Forecast.NONE ? values : series.writeForecast(forecast, packer));
+        Series series = new Series(values, rows, origins);
+        Forecast forecast = series.chooseForecast();
+        packer.out.oneByte(forecast.ordinal());
+        if (forecast == Forecast.NONE) {
+            packer.numbers(values);
+        } else {
+            series.writeErrors(forecast, packer);
+        }
     }
 
     static long[] read(int[] rows, Origins origins, Unpacker unpacker) {
         Forecast forecast = rows.length < LEAST_TO_FORECAST
                 ? Forecast.NONE
                 : FORECASTS[(int) unpacker.in.upTo(FORECASTS.length - 1)];
-        return forecast == Forecast.NONE
-                ? unpacker.numbers(rows.length)
-                : new Series(new long[rows.length], rows, origins).readForecast(forecast, unpacker);
-    }
-
-    /** Writes what the forecast needs, and returns its errors for all but the first number. */
-    private long[] writeForecast(Forecast forecast, Packer packer) {
-        long bias = median(sampleErrors(forecast));
-        packer.out.signedLong(values[0]).signedLong(bias).signedLong(forecast == Forecast.PACED ? pace : 0);
-        long[] errors = new long[values.length - 1];
-        for (int i = 1; i < values.length; i++) {
-            errors[i - 1] = zigzag(values[i] - expected(forecast, i) - bias);
+        long[] values = unpacker.numbers(rows.length);
+        if (forecast != Forecast.NONE) {
+            new Series(values, rows, origins).restore(forecast, unpacker.in);
         }
-        return errors;
+        return values;
     }
 
-    private long[] readForecast(Forecast forecast, Unpacker unpacker) {
-        values[0] = unpacker.in.signedLong();
-        long bias = unpacker.in.signedLong();
-        pace = unpacker.in.signedLong();
+    /** Writes the errors, of which the first is 0, and then what the forecast needs. */
+    private void writeErrors(Forecast forecast, Packer packer) {
+        long bias = median(sampleErrors(forecast));
+        long[] errors = new long[values.length];
+        for (int i = 1; i < values.length; i++) {
+            errors[i] = zigzag(values[i] - expected(forecast, i) - bias);
+        }
+        packer.numbers(errors);
+        packer.out.signedLong(values[0]).signedLong(bias).signedLong(forecast == Forecast.PACED ? pace : 0);
+    }
+
+    /** Turns errors back into numbers where they lie. */
+    private void restore(Forecast forecast, ByteReader in) {
+        values[0] = in.signedLong();
+        long bias = in.signedLong();
+        pace = in.signedLong();
         if (forecast == Forecast.WRITER || forecast == Forecast.PACED) {
             previousOfWriter = origins.previousOfWriter(rows);
         }
-        long[] errors = unpacker.numbers(values.length - 1);
         for (int i = 1; i < values.length; i++) {
-            values[i] = expected(forecast, i) + bias + unzigzag(errors[i - 1]);
+            values[i] = expected(forecast, i) + bias + unzigzag(values[i]);
         }
-        return values;
     }
 
     private long expected(Forecast forecast, int i) {
@@ -107,10 +115,13 @@ final class Series {
         for (long value : plain) {
             fewestBits += Bits.widthOf(value - least);
         }
-        Forecast best = Forecast.NONE;
+if (fewestBits <= 0) {
+return Forecast.NONE;
+}
+Forecast best = Forecast.NONE;
         previousOfWriter = origins.previousOfWriter(rows);
         pace = samplePace();
-        for (int next = 1; next < FORECASTS.length && fewestBits > 0; next++) {
+        for (int next = 1; next < FORECASTS.length; next++) {
             int bits = bitsAroundMedian(sampleErrors(FORECASTS[next]));
             if (bits < fewestBits) {
                 best = FORECASTS[next];

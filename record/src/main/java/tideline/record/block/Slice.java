@@ -13,6 +13,8 @@ import java.nio.ByteOrder;
 final class Slice {
     static final int SLACK = 16;
     static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final long TOP_BITS = 0x8080_8080_8080_8080L;
+    static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
     private Slice() {}
 
@@ -57,6 +59,20 @@ final class Slice {
             equal = word(text, one, at) == word(text, other, at);
         }
         return equal;
+    }
+
+    static boolean isAscii(byte[] text, long slice) {
+        long all = 0;
+        for (int at = 0; at < length(slice); at += Long.BYTES) {
+            all |= word(text, slice, at);
+        }
+        return (all & TOP_BITS) == 0;
+    }
+
+    /** Not 0 if any byte of the word is the one given. The lowest bit that is set lies in the first such byte. */
+    static long matches(long word, char wanted) {
+        long zeroAtMatches = word ^ (LOW_BITS * wanted);
+        return (zeroAtMatches - LOW_BITS) & ~zeroAtMatches & TOP_BITS;
     }
 
     /** Eight bytes from a place in the slice, with zeros for those beyond its end. */

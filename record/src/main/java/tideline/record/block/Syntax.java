@@ -100,20 +100,32 @@ public final class Syntax {
     }
 
     private static int string(byte[] text, int quote, int end) {
-        int at = quote + 1;
-        while (at < end) {
+        for (int at = plainWords(text, quote + 1, end); at < end; ) {
             byte next = text[at];
             if (next >= ' ' && next != '"' && next != '\\') {
                 at++;
             } else if (next == '"') {
                 return at + 1;
             } else if (next == '\\') {
-                at = escape(text, at + 1, end);
+                at = plainWords(text, escape(text, at + 1, end), end);
             } else {
                 at = wideCharacter(text, at, end);
             }
         }
         return BAD;
+    }
+
+    /** Skips eight bytes at a time while all are printable ASCII that needs no escape. */
+    private static int plainWords(byte[] text, int start, int end) {
+        int at = start;
+        for (; end - at >= Long.BYTES; at += Long.BYTES) {
+            long word = (long) Slice.WORDS.get(text, at);
+            long controlOrWide = ((word - ' ' * Slice.LOW_BITS) | word) & Slice.TOP_BITS;
+            if ((controlOrWide | Slice.matches(word, '"') | Slice.matches(word, '\\')) != 0) {
+                break;
+            }
+        }
+        return at;
     }
 
     private static int escape(byte[] text, int at, int end) {

@@ -32,59 +32,45 @@ final class TemplateColumn {
         writer.begin(TextWriter.Style.TEMPLATES);
         writer.packer.out.varLong(templates.length);
         writer.plain(cutter.templateText, templates);
-        writer.packer.numbers(templateOf);
+if (templates.length > 1) {
+writer.packer.numbers(templateOf);
+}
         int[][] groups = Groups.of(templateOf, templates.length);
         for (int t = 0; t < templates.length; t++) {
             int holeCount = new Template(cutter.templateText, templates[t]).holeCount();
-            writeHoles(cutter, holeCount, Groups.pick(firstHoles, groups[t]), Groups.pick(rows, groups[t]), writer);
+            writeHoles(cutter, holeCount, Groups.select(firstHoles, groups[t]), Groups.select(rows, groups[t]), writer);
         }
         return true;
     }
 
     static long[] read(int[] rows, TextReader reader) {
         long[] templates = reader.plain((int) reader.unpacker.in.upTo(rows.length));
-        int[][] groups = Groups.of(reader.unpacker.below(templates.length, rows.length), templates.length);
+        int[][] groups = templates.length == 1
+                ? new int[][] {Groups.all(rows.length)}
+                : Groups.of(reader.unpacker.below(templates.length, rows.length), templates.length);
         long[] values = new long[rows.length];
         for (int t = 0; t < templates.length; t++) {
             Template template = new Template(reader.text, templates[t]);
-            int[] members = groups[t];
-            int[] memberRows = Groups.pick(rows, members);
-            long[][] numbers = new long[template.holeCount()][];
-            int[][] widths = new int[template.holeCount()][];
-            for (int hole = 0; hole < numbers.length; hole++) {
-                numbers[hole] = Series.read(memberRows, reader.origins, reader.unpacker);
-                widths[hole] = reader.unpacker.below(Template.MAX_DIGITS + 1, members.length);
+            int[] memberRows = Groups.select(rows, groups[t]);
+            Hole[] holes = new Hole[template.holeCount()];
+            for (int hole = 0; hole < holes.length; hole++) {
+                holes[hole] = Hole.read(memberRows, reader);
             }
-            for (int member = 0; member < members.length; member++) {
-                values[members[member]] = template.fill(numbers, widths, member, reader);
-            }
+            template.fill(holes, groups[t], values, reader);
         }
         return values;
     }
 
     private static void writeHoles(
             TemplateCutter cutter, int holeCount, int[] firstHoles, int[] rows, TextWriter writer) {
+        long[] numbers = new long[rows.length];
+        byte[] widths = new byte[rows.length];
         for (int hole = 0; hole < holeCount; hole++) {
-            long[] numbers = new long[rows.length];
-            long[] widths = new long[rows.length];
             for (int i = 0; i < rows.length; i++) {
                 numbers[i] = cutter.numbers.get(firstHoles[i] + hole);
-                widths[i] = cutter.widths.get(firstHoles[i] + hole);
+                widths[i] = cutter.widths.buffer()[firstHoles[i] + hole];
             }
-            Series.write(numbers, rows, writer.origins, writer.packer);
-            writer.packer.numbers(leastWidths(widths));
+            Hole.write(numbers, widths, rows, writer);
         }
-    }
-
-    /** One width for all if they share it. Otherwise only numbers with leading zeros need theirs. */
-    private static long[] leastWidths(long[] widths) {
-        boolean shared = true;
-        for (long width : widths) {
-            shared &= Math.abs(width) == Math.abs(widths[0]);
-        }
-        for (int i = 0; i < widths.length; i++) {
-            widths[i] = shared ? Math.abs(widths[i]) : Math.max(0, -widths[i]);
-        }
-        return widths;
     }
 }

@@ -1,6 +1,7 @@
 package tideline.record.block;
 
 import java.util.Arrays;
+import tideline.clock.ByteWriter;
 
 /** Cuts the runs of digits, and the groups of any UUID, out of one column's values, leaving {@link Template}s. */
 final class TemplateCutter {
@@ -25,18 +26,20 @@ final class TemplateCutter {
     /** For every hole of every value: its number, and its width, negated if it has leading zeros. */
     final Longs numbers;
 
-    final Longs widths;
+    final ByteWriter widths;
 
     private final byte[] text;
     private int keptEnd;
     private int cutEnd;
+    private int lastNumber;
+    private long lastTemplate = Slice.of(0, -1);
 
     TemplateCutter(byte[] text, int valueCount, int totalLength) {
         this.text = text;
         this.templateText = new byte[totalLength + Slice.SLACK];
         this.templates = new Dictionary(templateText, 4);
         this.numbers = new Longs(valueCount);
-        this.widths = new Longs(valueCount);
+        this.widths = new ByteWriter(valueCount);
     }
 
     /** Returns the number of the value's template. */
@@ -48,25 +51,28 @@ final class TemplateCutter {
             if (isUuid(at, end) && numbers.size() + UUID_GROUPS.length <= holeLimit) {
                 at = cutUuid(at);
             } else if (Syntax.isDigit(text[at]) && numbers.size() < holeLimit) {
-                at = cutDecimal(at, Math.min(end, at + Template.MAX_DIGITS));
+                at = cutDecimal(at, Math.min(end, at + Digits.MAX_WIDTH));
             } else {
                 templateText[cutEnd++] = text[at++];
             }
         }
-        int known = templates.size();
-        int template = templates.add(Slice.of(keptEnd, cutEnd - keptEnd));
-        keptEnd = template == known ? cutEnd : keptEnd;
-        return template;
+        return numberOf(Slice.of(keptEnd, cutEnd - keptEnd));
+    }
+
+    private int numberOf(long template) {
+        if (!Slice.equal(templateText, template, lastTemplate)) {
+            int known = templates.size();
+            lastNumber = templates.add(template);
+            lastTemplate = templates.entry(lastNumber);
+            keptEnd = lastNumber == known ? cutEnd : keptEnd;
+        }
+        return lastNumber;
     }
 
     private int cutDecimal(int start, int limit) {
-        long number = 0;
-        int at = start;
-        for (; at < limit && Syntax.isDigit(text[at]); at++) {
-            number = 10 * number + (text[at] - '0');
-        }
-        addHole(Template.DECIMAL, number, start, at - start);
-        return at;
+        int end = Digits.end(text, start, limit);
+        addHole(Template.DECIMAL, Digits.parse(text, start, end - start), start, end - start);
+        return end;
     }
 
     private boolean isUuid(int start, int end) {
@@ -107,6 +113,6 @@ final class TemplateCutter {
     private void addHole(byte mark, long number, int start, int width) {
         templateText[cutEnd++] = mark;
         numbers.add(number);
-        widths.add(width > 1 && text[start] == '0' ? -width : width);
+        widths.oneByte(width > 1 && text[start] == '0' ? -width : width);
     }
 }

@@ -103,8 +103,7 @@ final class WordColumn {
     /** Looks at eight bytes at once, which spares a mispredicted branch for most words. */
     private int nextSpace(int from, int limit) {
         for (int at = from; at < limit; at += Long.BYTES) {
-            long zeroAtSpaces = (long) Slice.WORDS.get(text, at) ^ 0x2020_2020_2020_2020L;
-            long found = (zeroAtSpaces - 0x0101_0101_0101_0101L) & ~zeroAtSpaces & 0x8080_8080_8080_8080L;
+long found = Slice.matches((long) Slice.WORDS.get(text, at), ' ');
             if (found != 0) {
                 return Math.min(limit, at + Long.numberOfTrailingZeros(found) / 8);
             }
