@@ -38,14 +38,24 @@ public final class Batch {
     final int[] firstCells;
 
     private final List<Shape> shapes;
+    private final long[] rawBytesOfShape;
     private final byte[] text;
 
-    Batch(Tags tags, long[] stamps, List<Shape> shapes, int[] shapeIndexes, Replacements replacements, byte[] text, long[] cells) {
+    Batch(
+            Tags tags,
+            long[] stamps,
+            List<Shape> shapes,
+            int[] shapeIndexes,
+            Replacements replacements,
+            byte[] text,
+            long[] cells) {
         this.tags = tags;
         this.stamps = stamps;
         this.shapes = shapes;
         this.shapeIndexes = shapeIndexes;
         this.replacements = replacements;
+        this.rawBytesOfShape = new long[shapes.size()];
+        Arrays.setAll(rawBytesOfShape, shape -> shapes.get(shape).rawBytes());
         this.text = text;
         this.cells = cells;
         this.firstCells = new int[size() + 1];
@@ -134,11 +144,20 @@ public final class Batch {
     }
 
     long rawBytes() {
-        long[] ofShape = new long[shapes.size()];
-        Arrays.setAll(ofShape, shape -> shapes.get(shape).rawBytes());
         long total = Slice.totalLength(cells) + replacements.rawBytes();
         for (int shape : shapeIndexes) {
-            total += ofShape[shape];
+            total += rawBytesOfShape[shape];
+        }
+        return total;
+    }
+
+    long rawBytes(int row) {
+        long total = rawBytesOfShape[shapeIndexes[row]];
+        for (int cell = firstCells[row]; cell < firstCells[row + 1]; cell++) {
+            total += Slice.length(cells[cell]);
+        }
+        for (int i = replacements.firsts()[row]; i < replacements.firsts()[row + 1]; i++) {
+            total += Replacements.rawBytes(replacements.entries()[i]);
         }
         return total;
     }
@@ -150,7 +169,8 @@ public final class Batch {
             MalformedException.unless(isId(cells[firstCells[row]]), "illegal id");
             for (int cell = firstCells[row] + 1; cell < firstCells[row + 1]; cell++) {
                 boolean removal = Slice.length(cells[cell]) == 0;
-                MalformedException.unless(removal ? shape(row).op() == Op.PATCH : isValue(cells[cell]), "illegal value");
+                MalformedException.unless(
+                        removal ? shape(row).op() == Op.PATCH : isValue(cells[cell]), "illegal value");
             }
         }
         for (Replaced entry : replacements.entries()) {

@@ -18,29 +18,26 @@ final class BatchBuilder {
     /** Text may not compress at all, and a link can send nothing else, heartbeats included, until a block is through. */
     private static final int FULL_TEXT_BYTES = 3 << 20;
 
-    /** These two leave the last write more room than any client can use. */
-    private static final int FULL_RAW_BYTES = 12 << 20;
-
-    private static final int FULL_NAMES = Names.MAX_LISTED / 4;
+    /** A third of the most that a reader takes, since a character of a name may take three bytes. */
+    private static final int FULL_RAW_BYTES = Block.MAX_BYTES / 3;
 
     /** How many shapes a write is compared with before one is made for it to look up. */
     private static final int SHAPES_TO_TRY = 6;
 
     private static final byte[] REMOVAL = {};
 
-private final Tags.Builder tags;
+    private final Tags.Builder tags;
     private final long[] stamps;
     private final int[] shapeIndexes;
     private final int[] firstReplaced;
-private final List<Replaced> replaced = new ArrayList<>();
+    private final List<Replaced> replaced = new ArrayList<>();
     private final List<Shape> shapes = new ArrayList<>();
-    private final Longs rawBytesOfShape = new Longs(4);
     private final Map<Shape, Integer> indexOfShape = new HashMap<>();
     private final Longs cells;
     private byte[] text;
-private int size;
-private int textBytes;
-    private long rawBytesBesideText;
+    private int size;
+    private int textBytes;
+    private long rawBytes;
     private long listedNames;
 
     /** The batch whose rows are being added, and where each of its shapes is here, plus one. */
@@ -51,7 +48,7 @@ private int textBytes;
     /** @param writesLeft at least as many as will be added */
     BatchBuilder(long writesLeft) {
         int capacity = (int) Math.min(writesLeft, Block.MAX_WRITES);
-tags = new Tags.Builder(capacity);
+        tags = new Tags.Builder(capacity);
         stamps = new long[capacity];
         shapeIndexes = new int[capacity];
         firstReplaced = new int[capacity + 1];
@@ -59,7 +56,11 @@ tags = new Tags.Builder(capacity);
         text = new byte[48 * capacity + Slice.SLACK];
     }
 
-    void add(Write write) {
+    /** False if there is no room. There always is for a first write. */
+    boolean offer(Write write) {
+        if (!makeRoom(rawBytesOf(write))) {
+            return false;
+        }
         addRow(write.tag().clock(), write.tag().tick(), write.stamp(), shapeOf(write), write.replaces());
         addCell(Names.utf8(write.key().id()));
         for (Field field : write.fields()) {
@@ -67,10 +68,14 @@ tags = new Tags.Builder(capacity);
             MalformedException.unless(json == null || json.length > 0, "empty value");
             addCell(json == null ? REMOVAL : json);
         }
+        return true;
     }
 
     @SuppressWarnings("ReferenceEquality")
-    void add(Batch batch, int row) {
+    boolean offer(Batch batch, int row) {
+        if (!makeRoom(batch.rawBytes(row))) {
+            return false;
+        }
         if (batch != source) {
             source = batch;
             shapeNumbers = new int[batch.shapes().size()];
@@ -85,29 +90,51 @@ tags = new Tags.Builder(capacity);
             int at = claimCell(Slice.length(slice));
             Slice.copy(batch.text(), slice, text, at);
         }
-    }
-
-    boolean isFull() {
-        return size == stamps.length
-                || textBytes >= FULL_TEXT_BYTES
-                || textBytes + rawBytesBesideText >= FULL_RAW_BYTES
-                || listedNames >= FULL_NAMES;
+        return true;
     }
 
     Batch build(LongFunction<Clock> openingOf) {
-        MalformedException.unless(listedNames <= Names.MAX_LISTED, "a write names too many fields");
-        return new Batch(tags.build(openingOf), stamps, shapes, Arrays.copyOf(shapeIndexes, size), new Replacements(firstReplaced, replaced.toArray(Replaced[]::new)), text, cells.toArray());
+        return new Batch(
+                tags.build(openingOf),
+                stamps,
+                shapes,
+                Arrays.copyOf(shapeIndexes, size),
+                new Replacements(firstReplaced, replaced.toArray(Replaced[]::new)),
+                text,
+                cells.toArray());
+    }
+
+    private boolean makeRoom(long moreRawBytes) {
+        boolean fits = size < stamps.length
+                && textBytes < FULL_TEXT_BYTES
+                && rawBytes + moreRawBytes <= FULL_RAW_BYTES
+                && listedNames + moreRawBytes / Batch.FIELD_BYTES <= Names.MAX_LISTED;
+        rawBytes += moreRawBytes;
+        return fits || size == 0;
+    }
+
+    /** As {@link Batch#rawBytes(int)}, but with the id counted in characters, which is near enough. */
+    private static long rawBytesOf(Write write) {
+        long total = (long) Batch.ROW_BYTES
+                + write.key().collection().length()
+                + write.key().id().length();
+        for (Field field : write.fields()) {
+            total +=
+                    Batch.FIELD_BYTES + field.name().length() + (field.json() instanceof byte[] json ? json.length : 0);
+        }
+        for (Replaced entry : write.replaces()) {
+            total += Replacements.rawBytes(entry);
+        }
+        return total;
     }
 
     private void addRow(long clock, long tick, long stamp, int shape, List<Replaced> replaces) {
         tags.add(clock, tick);
         stamps[size] = stamp;
         shapeIndexes[size] = shape;
-        rawBytesBesideText += rawBytesOfShape.get(shape);
         for (int i = 0; i < replaces.size(); i++) {
             Replaced entry = replaces.get(i);
             replaced.add(entry);
-            rawBytesBesideText += Replacements.rawBytes(entry);
             listedNames += entry.fields().size();
         }
         firstReplaced[++size] = replaced.size();
@@ -139,7 +166,6 @@ tags = new Tags.Builder(capacity);
     private int indexOf(Shape shape) {
         return indexOfShape.computeIfAbsent(shape, _ -> {
             shapes.add(shape);
-            rawBytesOfShape.add(shape.rawBytes());
             listedNames += shape.names().size();
             return shapes.size() - 1;
         });

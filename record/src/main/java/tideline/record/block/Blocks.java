@@ -26,13 +26,18 @@ public final class Blocks {
         List<Block> blocks = new ArrayList<>();
         for (int next = 0; next < writes.size(); ) {
             BatchBuilder builder = new BatchBuilder(writes.size() - next);
-            while (!builder.isFull()) {
-                builder.add(writes.get(next++));
+            while (next < writes.size() && builder.offer(writes.get(next))) {
+                next++;
             }
             Batch batch = builder.build(lineage::require);
             batch.shapes().forEach(Shape::check);
             batch.check();
-            blocks.add(Block.encode(batch));
+            Block block = Block.encode(batch);
+            if (batch.size() == 1 && block.rawBytes() > Names.MAX_LISTED * Batch.FIELD_BYTES) {
+                // The builder takes a first write however large, so only a reader can say whether this one is too much.
+                block.verify();
+            }
+            blocks.add(block);
         }
         return blocks;
     }
@@ -58,11 +63,11 @@ public final class Blocks {
 
     /** Keeps the {@code wanted} writes that lie above their clock's held tick, decoding one block at a time. */
     private static List<Block> repack(List<Block> blocks, long wanted, LongUnaryOperator heldTickOf) {
-        if (blocks.size() == 1 && blocks.getFirst().writeCount() == wanted) {
+        if (blocks.isEmpty() || (blocks.size() == 1 && blocks.getFirst().writeCount() == wanted)) {
             return List.copyOf(blocks);
         }
         Map<Long, Clock> openings = new HashMap<>();
-LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
+        LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
         List<Block> packed = new ArrayList<>();
         long left = wanted;
         BatchBuilder builder = new BatchBuilder(left);
@@ -71,15 +76,15 @@ LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clo
             Batch batch = block.batch();
             for (int row = 0; row < batch.size(); row++) {
                 if (batch.tick(row) > heldTickOf.applyAsLong(batch.clock(row))) {
-                    builder.add(batch, row);
-                    left--;
-                    if (builder.isFull()) {
-packed.add(Block.encode(builder.build(openingOf)));
+                    while (!builder.offer(batch, row)) {
+                        packed.add(Block.encode(builder.build(openingOf)));
                         builder = new BatchBuilder(left);
                     }
+                    left--;
                 }
             }
         }
+        packed.add(Block.encode(builder.build(openingOf)));
         return packed;
     }
 }

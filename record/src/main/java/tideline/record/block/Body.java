@@ -57,7 +57,7 @@ final class Body {
     }
 
     private static Batch readColumns(Header header, Unpacker unpacker, byte[] text, ByteReader literals) {
-int rowCount = (int) header.spans().writeCount();
+        int rowCount = (int) header.spans().writeCount();
         Names names = new Names(text, literals);
         List<Shape> shapes = readShapes(names, rowCount);
         int[] shapeIndexes = unpacker.below(shapes.size(), rowCount);
@@ -75,7 +75,7 @@ int rowCount = (int) header.spans().writeCount();
                 cells[column.cells[i]] = values[i];
             }
         }
-return new Batch(tags, stamps, shapes, shapeIndexes, replacements, text, cells);
+        return new Batch(tags, stamps, shapes, shapeIndexes, replacements, text, cells);
     }
 
     private static List<Shape> readShapes(Names names, int rowCount) {

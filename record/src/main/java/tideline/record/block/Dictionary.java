@@ -43,8 +43,8 @@ final class Dictionary {
     }
 
     long entry(int number) {
-return entries.get(number);
-}
+        return entries.get(number);
+    }
 
     long[] entries() {
         return entries.toArray();

@@ -138,7 +138,9 @@ final class IdColumn {
 
     /** The tails rule out nearly all others without a visit to their text, which would miss the cache. */
     private boolean follows(int i, int earlier, byte[] tails) {
-        if (earlier < 0 || tails[i] != (tails[earlier] + 1) % 100 || Slice.length(ids[i]) != Slice.length(ids[earlier])) {
+        if (earlier < 0
+                || tails[i] != (tails[earlier] + 1) % 100
+                || Slice.length(ids[i]) != Slice.length(ids[earlier])) {
             return false;
         }
         int id = Slice.offset(ids[i]);

@@ -115,10 +115,10 @@ final class Series {
         for (long value : plain) {
             fewestBits += Bits.widthOf(value - least);
         }
-if (fewestBits <= 0) {
-return Forecast.NONE;
-}
-Forecast best = Forecast.NONE;
+        if (fewestBits <= 0) {
+            return Forecast.NONE;
+        }
+        Forecast best = Forecast.NONE;
         previousOfWriter = origins.previousOfWriter(rows);
         pace = samplePace();
         for (int next = 1; next < FORECASTS.length; next++) {

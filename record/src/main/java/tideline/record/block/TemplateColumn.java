@@ -32,9 +32,9 @@ final class TemplateColumn {
         writer.begin(TextWriter.Style.TEMPLATES);
         writer.packer.out.varLong(templates.length);
         writer.plain(cutter.templateText, templates);
-if (templates.length > 1) {
-writer.packer.numbers(templateOf);
-}
+        if (templates.length > 1) {
+            writer.packer.numbers(templateOf);
+        }
         int[][] groups = Groups.of(templateOf, templates.length);
         for (int t = 0; t < templates.length; t++) {
             int holeCount = new Template(cutter.templateText, templates[t]).holeCount();

@@ -56,9 +56,9 @@ final class TextReader {
     }
 
     void append(long slice) {
-if (Slice.length(slice) > 0) {
-Slice.copy(text, slice, text, claim(Slice.length(slice)));
-}
+        if (Slice.length(slice) > 0) {
+            Slice.copy(text, slice, text, claim(Slice.length(slice)));
+        }
     }
 
     void append(char character) {

@@ -103,7 +103,7 @@ final class WordColumn {
     /** Looks at eight bytes at once, which spares a mispredicted branch for most words. */
     private int nextSpace(int from, int limit) {
         for (int at = from; at < limit; at += Long.BYTES) {
-long found = Slice.matches((long) Slice.WORDS.get(text, at), ' ');
+            long found = Slice.matches((long) Slice.WORDS.get(text, at), ' ');
             if (found != 0) {
                 return Math.min(limit, at + Long.numberOfTrailingZeros(found) / 8);
             }

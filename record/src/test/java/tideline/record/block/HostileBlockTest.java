@@ -1,0 +1,142 @@
+package tideline.record.block;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+import tideline.clock.ByteWriter;
+import tideline.clock.MalformedException;
+import tideline.clock.Spans;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+
+/** A peer can put a good checksum on anything. Set JAZZER_FUZZ=1 to search; otherwise only the seeds are run. */
+class HostileBlockTest {
+    private static final Spans FULL_BLOCK =
+            new Spans(new long[] {1}, new long[] {2}, new long[] {1 + Block.MAX_WRITES}, List.of());
+
+    /** Without their checksums. The small ones are not compressed, which lets a fuzzer reach their literals. */
+    static Stream<byte[]> seeds() {
+        return IntStream.range(0, 60).mapToObj(seed -> contentsOf(seed, 1 + seed * seed / 12));
+    }
+
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "5m")
+    void isRefusedOrElseIsAsGoodAsAnyOther(byte[] contents) {
+        assertRefusedOrSound(contents == null ? new byte[0] : contents);
+    }
+
+    @Test
+    void randomDamageIsRefusedOrLeavesASoundBlock() {
+        long seed = new Random().nextLong();
+        Random random = new Random(seed);
+        for (int block = 0; block < 100; block++) {
+            byte[] contents = contentsOf(random.nextLong(), random.nextInt(1, 200));
+            for (int attempt = 0; attempt < 100; attempt++) {
+                byte[] damaged = contents.clone();
+                damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(8));
+                try {
+                    assertRefusedOrSound(damaged);
+                } catch (RuntimeException | AssertionError e) {
+                    throw new AssertionError("seed " + seed, e);
+                }
+            }
+        }
+    }
+
+    @Test
+    void everyFlippedBitAndEveryCutFailsTheChecksum() {
+        byte[] bytes = withChecksum(contentsOf(1, 10));
+        for (int bit = 0; bit < 8 * bytes.length; bit++) {
+            byte[] flipped = bytes.clone();
+            flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+            byte[] cut = Arrays.copyOf(bytes, bit / 8);
+            assertThrows(MalformedException.class, () -> Block.parse(flipped));
+            assertThrows(MalformedException.class, () -> Block.parse(cut));
+        }
+    }
+
+    @Test
+    void aFrameCannotInflateBeyondWhatTheHeaderAllows() {
+        byte[] zeros = new byte[64 << 20];
+        for (int declared : new int[] {1_000, zeros.length}) {
+            assertRefusedWithin(1 << 20, 1_000, body -> {
+                body.out.varLong(declared).varLong(0);
+                body.bytes(zeros, zeros.length);
+            });
+        }
+    }
+
+    @Test
+    void aWideShapeCannotBeMultipliedByItsRows() {
+        List<String> names = IntStream.range(0, 10_000).mapToObj(i -> "f" + i).toList();
+        ByteWriter literals = new ByteWriter().varLong(1);
+        new Shape("c", Op.PUT, Merge.KEEP, names).writeTo(literals);
+        assertRefusedWithin(8 << 20, Block.MAX_BYTES, body -> {
+            body.out.varLong(literals.size()).varLong(0);
+            body.bytes(literals.buffer(), literals.size());
+            body.numbers(new int[Block.MAX_WRITES]);
+        });
+    }
+
+    private static void assertRefusedWithin(long allocatedBytes, int rawBytes, Consumer<Packer> writeBody) {
+        try (Packer packer = new Packer(new ByteWriter())) {
+            new Header(rawBytes, 0, FULL_BLOCK).writeTo(packer);
+            writeBody.accept(packer);
+            Block bomb = Block.parse(withChecksum(packer.out.toBytes()));
+            assertThrows(MalformedException.class, bomb::verify);
+            // The second time, no classes are loaded.
+            ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+            long before = threads.getCurrentThreadAllocatedBytes();
+            assertThrows(MalformedException.class, bomb::verify);
+            assertTrue(threads.getCurrentThreadAllocatedBytes() - before < allocatedBytes);
+        }
+    }
+
+    /** Once logged, a block will be joined and filtered too, and none of that may fail. */
+    private static void assertRefusedOrSound(byte[] contents) {
+        Block block;
+        try {
+            block = Block.parse(withChecksum(contents));
+            block.verify();
+        } catch (MalformedException _) {
+            return;
+        }
+        RandomWrites other = new RandomWrites(-2);
+        List<Write> more = other.next(1);
+        if (block.spans().indexOf(more.getFirst().tag().clock()) < 0) {
+            List<Block> joined = Blocks.join(
+                    List.of(block, Blocks.encode(more, other.lineage).getFirst()));
+            joined.forEach(Block::verify);
+            assertEquals(
+                    Stream.concat(block.writes().stream(), more.stream()).toList(),
+                    joined.stream().flatMap(part -> part.writes().stream()).toList());
+        }
+    }
+
+    private static byte[] contentsOf(long seed, int count) {
+        RandomWrites source = new RandomWrites(seed);
+        byte[] bytes =
+                Blocks.encode(source.next(count), source.lineage).getFirst().bytes();
+        return Arrays.copyOf(bytes, bytes.length - Integer.BYTES);
+    }
+
+    private static byte[] withChecksum(byte[] contents) {
+        CRC32C crc = new CRC32C();
+        crc.update(contents);
+        return new ByteWriter().raw(contents).fixedInt((int) crc.getValue()).toBytes();
+    }
+}
