@@ -11,7 +11,7 @@ final class Origins {
     /** For each span, one more than its last place in the column at hand. All zeros between calls. */
     private final int[] lastPlaces;
 
-    private Origins(int spanCount, int[] spanOfRow, long[] millisOfRow) {
+    Origins(int spanCount, int[] spanOfRow, long[] millisOfRow) {
         this.spanOfRow = spanOfRow;
         this.millisOfRow = millisOfRow;
         this.lastPlaces = new int[spanCount];
