@@ -10,14 +10,11 @@ import tideline.sync.Role;
 
 /**
  * Who is in the fleet, and who dials whom. Trains are dealt to their home depots in runs, so {@code train-1..78} are
- * the trains of the first depots. However large the fleet, a depot lists six others at most, and a train three.
+ * the trains of the first depots. A depot lists all other depots, and a train three.
  */
 public record Layout(int depots, int trains) {
     private static final String DEPOT = "depot-";
     private static final String TRAIN = "train-";
-
-    /** Distances round the ring of depots. They take 60 depots to each other in five hops, by many ways. */
-    private static final List<Integer> CHORDS = List.of(1, -1, 4, -4, 16, -16);
 
     /** Trains fail over only among this many neighbouring depots. */
     private static final int REGION_DEPOTS = 6;
@@ -54,10 +51,7 @@ public record Layout(int depots, int trains) {
     public List<String> peersOf(String replica) {
         int self = number(replica) - 1;
         Stream<Integer> peers = switch (role(replica)) {
-            case DEPOT ->
-                CHORDS.stream()
-                        .map(chord -> Math.floorMod(self + chord, depots))
-                        .filter(peer -> peer != self);
+            case DEPOT -> IntStream.range(0, depots).boxed().filter(peer -> peer != self);
             case TRAIN -> depotsOfTrain(self);
         };
         return peers.distinct().map(depot -> DEPOT + (depot + 1)).toList();
