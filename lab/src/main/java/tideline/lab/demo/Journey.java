@@ -125,17 +125,26 @@ final class Journey {
         String state = status.path("state").asText();
         JsonNode link = status.path("links").path(0);
         JsonNode received = status.path("received");
-        if (state.equals("catching-up") && link.hasNonNull("verdict")) {
-            return "catching-up: %s says %s; %,d kB received, %,d writes to go"
+        boolean isTrain = status.path("role").asText().equals("train");
+        if (isTrain && state.equals("catching-up") && link.hasNonNull("verdict")) {
+            return "catching-up: the verdict of %s is %s; %,d kB received, %,d writes to go"
                     .formatted(
                             link.path("peer").asText(),
-                            link.path("verdict").asText(),
+                            explain(link.path("verdict").asText()),
                             received.path("bytes").asLong() / 1000,
                             link.path("missing_writes").asLong());
         }
         return state.equals("current") && received.path("snapshots").asLong() > 0
                 ? "current, by way of a snapshot"
                 : state;
+    }
+
+    private static String explain(String verdict) {
+        return switch (verdict) {
+            case "ahead", "unknown" -> verdict + " (a delta each way)";
+            case "below-cutoff" -> verdict + " (a snapshot)";
+            default -> verdict;
+        };
     }
 
     private JsonNode status(String name) throws IOException, InterruptedException {

@@ -1,0 +1,27 @@
+package tideline.lab.rig;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.lab.Main;
+
+class RigIT {
+    @Test
+    void realProcessesKeepThePromisesThroughEveryKindOfFault(@TempDir Path out) throws IOException {
+        Path scenario = Path.of(System.getProperty("tideline.home"), "scenarios", "smoke.rig");
+
+        assertEquals(0, Main.run("rig", scenario.toString(), "--out", out.toString()));
+
+        JsonNode summary =
+                new ObjectMapper().readTree(out.resolve("summary.json").toFile());
+        summary.required("findings")
+                .forEach(finding -> assertTrue(finding.required("checked").asLong() > 0, finding::toString));
+        assertEquals(1, summary.requiredAt("/returns/by_snapshot/count").asInt());
+    }
+}
