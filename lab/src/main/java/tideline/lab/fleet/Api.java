@@ -67,13 +67,19 @@ public final class Api {
 
     /** Hashes the whole export here, so that equal results do not rest on the replica's own digest. */
     public Fingerprint fingerprint() throws IOException, InterruptedException {
-        HttpResponse<InputStream> response = HTTP.send(request("/v1/export").build(), BodyHandlers.ofInputStream());
-        try (InputStream export = response.body()) {
-            if (response.statusCode() != 200) {
-                throw new IOException(
-                        "HTTP " + response.statusCode() + ": " + new String(export.readAllBytes(), UTF_8));
-            }
+        try (InputStream export = stream("/v1/export")) {
             return Fingerprint.of(export);
+        }
+    }
+
+    /** The body of a successful answer that may be long, or endless. The caller closes it. */
+    public InputStream stream(String path) throws IOException, InterruptedException {
+        HttpResponse<InputStream> response = HTTP.send(request(path).build(), BodyHandlers.ofInputStream());
+        if (response.statusCode() == 200) {
+            return response.body();
+        }
+        try (InputStream problem = response.body()) {
+            throw new IOException("HTTP " + response.statusCode() + ": " + new String(problem.readAllBytes(), UTF_8));
         }
     }
 

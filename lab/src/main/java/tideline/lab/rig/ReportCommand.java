@@ -36,7 +36,7 @@ final class ReportCommand implements Callable<Integer> {
         for (Finding finding : report.summary().findings()) {
             console.printf(
                     "%-6s promise %d: %s (%,d of %,d checks failed)%n",
-                    finding.violations() == 0 ? "held" : "BROKEN",
+                    finding.violations() > 0 ? "BROKEN" : finding.checked() > 0 ? "held" : "unseen",
                     finding.promise(),
                     finding.claim(),
                     finding.violations(),

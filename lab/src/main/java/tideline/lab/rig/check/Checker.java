@@ -22,6 +22,7 @@ public final class Checker {
                         durability.nothingSafeIsLost(),
                         order.noHoles(),
                         order.noTagIsGivenTwice(),
+                        order.eachWriteArrivesOnce(),
                         new Currency(history, faults).currentIsTrue(),
                         service.readsAreServed(),
                         convergence.allSettleInTime(),

@@ -42,6 +42,10 @@ public record Finding(int promise, String claim, long checked, long violations, 
             }
         }
 
+        void passed(long observations) {
+            checked += observations;
+        }
+
         Finding finding() {
             return new Finding(promise, claim, checked, violations, List.copyOf(examples));
         }

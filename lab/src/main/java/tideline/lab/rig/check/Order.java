@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.lab.rig.check.Finding.Tally;
+import tideline.lab.rig.history.Entry.Followed;
 import tideline.lab.rig.history.Entry.Saved;
 import tideline.lab.rig.history.Entry.Scanned;
 import tideline.lab.rig.history.History;
@@ -53,6 +54,15 @@ final class Order {
                         () -> "got tick %d of %s after tick %d"
                                 .formatted(saved.firstTick(), saved.clock(), before.lastTick()));
             }
+        });
+        return tally.finding();
+    }
+
+    Finding eachWriteArrivesOnce() {
+        Tally tally = new Tally(3, "The change feed has every tick once and in order, except where it reports a gap");
+        history.all(Followed.class).forEach(stretch -> {
+            tally.passed(stretch.changes() - 1);
+            tally.check(stretch.lapse() == null, stretch, () -> String.valueOf(stretch.lapse()));
         });
         return tally.finding();
     }

@@ -34,7 +34,7 @@ final class Service {
         for (String replica : history.scenario().layout().replicas()) {
             List<? extends Entry> successes = history.of(replica, success);
             tally.check(!successes.isEmpty(), () -> replica + " was never seen to serve one");
-            successes.forEach(served -> tally.check(true, served::toString));
+            tally.passed(successes.size());
             for (Failed failed : history.of(replica, Failed.class)) {
                 if (failed.request() == request && (failed.answered() || !wasOut(failed))) {
                     tally.check(false, failed, failed::detail);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.Fingerprint;
 import tideline.lab.rig.scenario.Action;
 
@@ -73,6 +74,10 @@ public sealed interface Entry {
             return bytesTo.values().stream().mapToLong(Long::longValue).sum();
         }
     }
+
+    /** So many more changes came through the feed, each with its clock's next tick, but for a last one that lapsed. */
+    record Followed(
+            String who, long at, int changes, @Nullable String lapse) implements Entry {}
 
     /** A writer's final write was acknowledged. */
     record Ended(String who, long at) implements Entry {}

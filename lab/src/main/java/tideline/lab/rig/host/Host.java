@@ -137,6 +137,9 @@ public final class Host implements AutoCloseable {
                 crew.startEndless(() -> reader.keepGlancing(sampler::nudge));
                 crew.startEndless(() -> reader.keepScanning(everyone));
                 crew.startEndless(sampler::keepSampling);
+                if (scenario.watch().followsFeed()) {
+                    crew.startEndless(new Follower(stage, member)::keepFollowing);
+                }
                 if (stage.survivors().contains(member.name())) {
                     endings.add(() -> {
                         writer.writeEnd();

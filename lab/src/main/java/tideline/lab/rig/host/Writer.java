@@ -116,17 +116,14 @@ final class Writer {
         JsonNode tags = reply.json().required("tags");
         String first = tags.required(0).asText();
         String last = tags.required(tags.size() - 1).asText();
-        String clock = last.substring(0, last.lastIndexOf(':'));
+        String clock = Tags.clockOf(last);
         boolean onPeer = confirmed && reply.answer().status() == 200;
-        return new Saved(member.name(), reply.at(), reply.until(), probe, clock, tick(first), tick(last), onPeer);
+        return new Saved(
+                member.name(), reply.at(), reply.until(), probe, clock, Tags.tickOf(first), Tags.tickOf(last), onPeer);
     }
 
     /** Probes are numbered by time, so a host that lost power goes on without knowing which it had sent. */
     private int probeAt(long time) {
         return (int) Math.floorDiv(time, stage.scenario().watch().probeEveryMillis());
-    }
-
-    private static long tick(String tag) {
-        return Long.parseLong(tag.substring(tag.lastIndexOf(':') + 1));
     }
 }

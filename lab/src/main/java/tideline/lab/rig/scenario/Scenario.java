@@ -22,7 +22,12 @@ public record Scenario(
             int writesPerSecond, int assets, long durationMillis, long batchEveryMillis, double confirmedShare) {}
 
     /** How closely each replica is watched. Large fleets are watched less closely, to keep the record small. */
-    public record Watch(long probeEveryMillis, long scanEveryMillis, long glanceEveryMillis, long sampleEveryMillis) {}
+    public record Watch(
+            long probeEveryMillis,
+            long scanEveryMillis,
+            long glanceEveryMillis,
+            long sampleEveryMillis,
+            boolean followsFeed) {}
 
     /** One scan must show all of a writer's probes at one instant, and this is the largest page. */
     public static final int MAX_PROBES = 10_000;

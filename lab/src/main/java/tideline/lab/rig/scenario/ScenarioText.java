@@ -28,6 +28,7 @@ public final class ScenarioText {
             Map.entry("scan-every", "200ms"),
             Map.entry("glance-every", "200ms"),
             Map.entry("sample-every", "1s"),
+            Map.entry("follow-feed", "yes"),
             Map.entry("serve", ""),
             Map.entry("java", ""));
 
@@ -79,7 +80,11 @@ public final class ScenarioText {
                 period("batch-every"),
                 Double.parseDouble(setting("confirmed-share")));
         var watch = new Scenario.Watch(
-                period("probe-every"), period("scan-every"), period("glance-every"), period("sample-every"));
+                period("probe-every"),
+                period("scan-every"),
+                period("glance-every"),
+                period("sample-every"),
+                setting("follow-feed").equals("yes"));
         return new Scenario(layout, load, watch, words("serve"), words("java"), List.copyOf(steps));
     }
 

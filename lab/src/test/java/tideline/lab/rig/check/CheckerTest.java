@@ -106,6 +106,12 @@ class CheckerTest {
     }
 
     @Test
+    void aWriteMustNotArriveTwice() {
+        entries.add(new Entry.Followed(DEPOT, 5_000, 40, "train-1:c:2 came after tick 3"));
+        assertBroken(3);
+    }
+
+    @Test
     void aReturningTrainIsNotCurrentUntilItHasWhatItsDepotHad() {
         tunnel(10, 40);
         glanced(DEPOT, 38, "current", 38);
