@@ -12,7 +12,7 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
 
     static Budget forHeap(long heapBytes) {
         return new Budget(
-                Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 6, 8 * MIB, 512 * MIB), 4 << 20);
+                Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 5, 8 * MIB, 768 * MIB), 4 << 20);
     }
 
     /** Small enough that one batch cannot take the runs to where local writes would wait. */

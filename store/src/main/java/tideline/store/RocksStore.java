@@ -2,6 +2,7 @@ package tideline.store;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -22,10 +23,13 @@ import tideline.store.snapshot.ChunkTaker;
  * it is folded into a sorted run on the heap, where readers see it at once, and later ingested as part of a file.
  */
 public final class RocksStore implements Store {
+    private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final Lineage lineage;
     private final Budget budget;
     private final Tiers tiers;
     private final Flusher flusher;
+    private volatile long backlogUntilNanos = System.nanoTime();
 
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
@@ -74,6 +78,9 @@ public final class RocksStore implements Store {
     @Override
     public void apply(List<Block> blocks) {
         makeRoom(budget.backlogBytes());
+        if (blocks.stream().mapToLong(Block::rawBytes).sum() >= budget.flushBytes() / 2) {
+            backlogUntilNanos = System.nanoTime() + BACKLOG_LINGER_NANOS;
+        }
         List<Spans> spans = blocks.stream().map(Block::spans).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
         tiers.add(Fold.blocks(blocks), applied -> applied.advance(spans, highestStamp));
@@ -117,8 +124,10 @@ public final class RocksStore implements Store {
         tiers.flushWhileAbove(limitBytes);
     }
 
+    /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */
     private void flushIfDue() {
-        if (tiers.contents().freshBytes() >= budget.flushBytes()) {
+        boolean isBacklog = backlogUntilNanos - System.nanoTime() > 0;
+        if (tiers.contents().freshBytes() >= (isBacklog ? budget.backlogBytes() / 2 : budget.flushBytes())) {
             flusher.request();
         }
     }

@@ -3,16 +3,14 @@ package tideline.store.rocks;
 import java.util.Arrays;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import tideline.record.Key;
 import tideline.store.run.Cursor;
+import tideline.store.run.Keys;
 
 /** Walks an {@link Edition}'s rows. */
 public final class DiskCursor extends Cursor implements AutoCloseable {
-    private static final int MAX_KEY_BYTES = Key.MAX_COLLECTION_BYTES + 1 + Key.MAX_ID_BYTES;
-
     private final RocksIterator iterator;
     private final byte[] from;
-    private byte[] row = new byte[4 * MAX_KEY_BYTES];
+    private byte[] row = new byte[4 * Keys.MAX_BYTES];
     private boolean started;
     private boolean ended;
 
@@ -56,7 +54,7 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
     }
 
     private void copyRow() {
-        int keySize = iterator.key(row, 0, MAX_KEY_BYTES);
+        int keySize = iterator.key(row, 0, Keys.MAX_BYTES);
         int end = keySize + iterator.value(row, keySize, row.length - keySize);
         if (end > row.length) {
             row = Arrays.copyOf(row, end + end / 2);

@@ -1,11 +1,7 @@
 package tideline.store.rocks;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -56,18 +52,7 @@ public final class Edition {
 
     /** Ascending keys with roughly this many bytes of files between each and the next. */
     public List<byte[]> cuts(long everyBytes) {
-        List<LiveFileMetaData> files = new ArrayList<>(db.getLiveFilesMetaData());
-        files.sort(Comparator.comparing(LiveFileMetaData::smallestKey, Arrays::compareUnsigned));
-        List<byte[]> cuts = new ArrayList<>();
-        long bytes = 0;
-        for (LiveFileMetaData file : files) {
-            if (bytes >= everyBytes) {
-                cuts.add(file.smallestKey());
-                bytes = 0;
-            }
-            bytes += file.size();
-        }
-        return cuts;
+        return Cuts.every(everyBytes, db);
     }
 
     /** Must be closed before the share is released. */

@@ -13,7 +13,9 @@ final class Failures {
 
     static RuntimeException of(RocksDBException failure) {
         Status status = failure.getStatus();
-        if (status != null && status.getCode() == Status.Code.Corruption) {
+        // Nobody else deletes RocksDB's files, so one that is not there was lost, or its name was garbled.
+        if ((status != null && status.getCode() == Status.Code.Corruption)
+                || String.valueOf(failure.getMessage()).contains("No such file")) {
             return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure);
         }
         return status != null && status.getSubCode() == Status.SubCode.NoSpace

@@ -1,8 +1,11 @@
 package tideline.store.rocks;
 
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -18,9 +21,9 @@ final class Tuning implements AutoCloseable {
 
     Tuning() {
         int cores = Runtime.getRuntime().availableProcessors();
-        cache = new LRUCache(32 * MIB);
+        cache = new LRUCache(32 * MIB, 2);
         filter = new BloomFilter(10);
-        options = new Options()
+        options = withOptionsThatJavaLacks()
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockSize(16 * KIB)
@@ -40,12 +43,24 @@ final class Tuning implements AutoCloseable {
                 .setMaxSubcompactions(Math.max(1, cores / 2))
                 .setMaxFileOpeningThreads(Math.min(cores, 8))
                 .setAllowFAllocate(false)
+                // After a full disk, RocksDB starts again once there is room for one of these.
+                .setWriteBufferSize(MIB)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setMaxLogFileSize(MIB)
                 .setKeepLogFileNum(2);
         MergeOperator.installIn(options);
+    }
+
+    /** Unless told to wait, RocksDB rewrites every file that is ingested at the bottom: the whole of a full snapshot. */
+    private static Options withOptionsThatJavaLacks() {
+        Properties settings = new Properties();
+        settings.setProperty("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
+        try (DBOptions database = new DBOptions();
+                ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(settings)) {
+            return new Options(database, family);
+        }
     }
 
     Options options() {

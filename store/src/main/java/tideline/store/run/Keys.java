@@ -7,6 +7,8 @@ import tideline.record.block.Syntax;
 
 /** A row's key is the collection, a zero byte and the id, so that byte order is order of collection and then id. */
 public final class Keys {
+    public static final int MAX_BYTES = Key.MAX_COLLECTION_BYTES + 1 + Key.MAX_ID_BYTES;
+
     /** Sorts before every record's key, and after the one that the store keeps for itself. */
     private static final byte FIRST = 1;
 

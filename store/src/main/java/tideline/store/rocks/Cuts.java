@@ -1,0 +1,63 @@
+package tideline.store.rocks;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import tideline.store.run.Keys;
+
+/**
+ * Finds keys that divide the database into parts of about one size, by halving the space of all keys and asking RocksDB
+ * how much lies in each half. The files' own bounds will not do, since after a catch-up dozens of files share them.
+ */
+final class Cuts {
+    /** A key is a number: its bytes, then zeros, under a leading 1 that fixes the width. */
+    private static final BigInteger LOWEST = BigInteger.ONE.shiftLeft(Byte.SIZE * Keys.MAX_BYTES);
+
+    private final RocksDB db;
+    private final long partBytes;
+    private final List<byte[]> cuts = new ArrayList<>();
+    private long bytesSinceCut;
+
+    private Cuts(RocksDB db, long partBytes) {
+        this.db = db;
+        this.partBytes = partBytes;
+    }
+
+    /** In ascending order. */
+    static List<byte[]> every(long partBytes, RocksDB db) {
+        Cuts finder = new Cuts(db, partBytes);
+        finder.walk(LOWEST, LOWEST.shiftLeft(1).subtract(BigInteger.ONE));
+        return finder.cuts;
+    }
+
+    private void walk(BigInteger from, BigInteger until) {
+        long bytes = bytesBetween(keyOf(from), keyOf(until));
+        BigInteger middle = from.add(until).shiftRight(1);
+        if (bytes > partBytes / 2 && middle.compareTo(from) > 0) {
+            walk(from, middle);
+            walk(middle, until);
+            return;
+        }
+        bytesSinceCut += bytes;
+        if (bytesSinceCut >= partBytes) {
+            cuts.add(keyOf(until));
+            bytesSinceCut = 0;
+        }
+    }
+
+    private long bytesBetween(byte[] from, byte[] until) {
+        try (Slice start = new Slice(from);
+                Slice limit = new Slice(until)) {
+            return db.getApproximateSizes(List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
+    }
+
+    private static byte[] keyOf(BigInteger number) {
+        return Arrays.copyOfRange(number.toByteArray(), 1, 1 + Keys.MAX_BYTES);
+    }
+}
