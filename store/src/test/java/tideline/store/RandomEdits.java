@@ -14,7 +14,7 @@ import tideline.record.Merged;
 import tideline.record.Op;
 
 /** Edits of every kind to very few records and fields, so that nearly every one meets another. */
-final class RandomEdits {
+public final class RandomEdits {
     /** In export order. */
     static final List<Key> KEYS =
             List.of(new Key("a", "x"), new Key("a", "x\0"), new Key("a", "é/long-enough-to-sort"), new Key("a-b", "x"));
@@ -25,7 +25,7 @@ final class RandomEdits {
 
     private RandomEdits() {}
 
-    static Edit next(Random random, Function<Key, Merged> shown) {
+    public static Edit next(Random random, Function<Key, Merged> shown) {
         Key key = KEYS.get(Math.min(random.nextInt(KEYS.size()), random.nextInt(KEYS.size())));
         Op op = random.nextInt(10) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
         List<Field> fields = new ArrayList<>();

@@ -1,0 +1,126 @@
+package tideline.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.store.TestReplica.key;
+import static tideline.store.TestReplica.put;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
+import tideline.record.merge.Origin;
+import tideline.record.merge.RecordState;
+
+class ContentionTest {
+    private static final int WRITERS = 2_400;
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aRecordThatEveryWriterKeepsChangingStopsGrowing() {
+        Lineage fleet = new Lineage();
+        IntStream.range(0, WRITERS).forEach(writer -> fleet.add(new Clock(writer, "w" + writer, List.of())));
+        try (TestReplica depot = new TestReplica("depot", root, TestReplica.ORDINARY)) {
+            RecordState shown = RecordState.EMPTY;
+            List<Integer> sizes = new ArrayList<>();
+            for (int round = 1; round <= 10; round++) {
+                List<Write> writes = new ArrayList<>();
+                for (int writer = 0; writer < WRITERS; writer++) {
+                    RecordState held = shown;
+                    writes.addAll(new Origin(fleet, "w" + writer, _ -> held)
+                            .prepare(
+                                    List.of(put("hot", "n", "" + round)),
+                                    new Tag(writer, round),
+                                    round * WRITERS + writer,
+                                    0));
+                    shown = shown.merge(RecordState.of(writes.getLast())).withoutRemovals();
+                }
+                depot.receive(writes, fleet);
+                depot.store.flush();
+                sizes.add(depot.snapshot(ClockMap.EMPTY).stream()
+                        .mapToInt(chunk -> chunk.length)
+                        .sum());
+            }
+            assertEquals(List.of(shown.visible(key("hot"))), TestReplica.export(depot.store));
+            assertTrue(sizes.getLast() < sizes.get(1) * 1.05, sizes::toString);
+        }
+    }
+
+    @Test
+    void everyWritersConcurrentValueSurvivesUntilOneDeleteRemovesThemAll() {
+        Lineage fleet = new Lineage();
+        List<Write> writes = new ArrayList<>();
+        for (int writer = 0; writer < WRITERS; writer++) {
+            fleet.add(new Clock(writer, "w" + writer, List.of()));
+            writes.addAll(new Origin(fleet, "w" + writer, _ -> RecordState.EMPTY)
+                    .prepare(List.of(put("hot", "n", "" + writer)), new Tag(writer, 1), 0, writer));
+        }
+        try (TestReplica depot = new TestReplica("depot", root.resolve("depot"), TestReplica.ORDINARY);
+                TestReplica train = new TestReplica("train", root.resolve("train"), TestReplica.ORDINARY)) {
+            depot.receive(writes, fleet);
+            train.installFrom(depot, ClockMap.EMPTY);
+            assertEquals(
+                    WRITERS - 1,
+                    TestReplica.export(train.store).getFirst().conflicts().size());
+            depot.write(List.of(new Edit(Op.DELETE, Merge.KEEP, key("hot"), List.of(), List.of())), 0);
+            train.installFrom(depot, train.store.applied());
+            assertEquals(List.of(), TestReplica.export(train.store));
+        }
+    }
+
+    /** Each write makes one new record, so a view's map says exactly how many it must show. */
+    @Test
+    void localWritesRemoteWritesAndFlushesRaceAndEveryViewMatchesItsMap() {
+        try (TestReplica depot = new TestReplica("depot", root.resolve("depot"), TestReplica.ORDINARY);
+                TestReplica train =
+                        new TestReplica("train", root.resolve("train"), new Budget(4 << 10, 16 << 10, 100))) {
+            List<Write> remote = depot.write(
+                    IntStream.range(0, 2_000)
+                            .mapToObj(i -> put("remote" + i, "n", "1"))
+                            .toList(),
+                    0);
+            train.lineage.add(depot.lineage.get(0));
+            CompletableFuture<Void> writers = CompletableFuture.allOf(
+                    onItsOwnThread(() -> IntStream.range(0, 2_000)
+                            .forEach(i -> train.write(List.of(put("local" + i, "n", "1")), 0))),
+                    onItsOwnThread(() -> IntStream.range(0, 200)
+                            .forEach(i -> train.store.apply(
+                                    Blocks.encode(remote.subList(10 * i, 10 * i + 10), depot.lineage)))));
+            while (!writers.isDone()) {
+                try (View view = train.store.view()) {
+                    List<Merged> shown = new ArrayList<>();
+                    view.all(null).forEachRemaining(shown::add);
+                    assertEquals(
+                            view.applied().heads().stream().mapToLong(Tag::tick).sum(), shown.size());
+                }
+            }
+            writers.join();
+            assertEquals(4_000, TestReplica.export(train.store).size());
+            train.store.close();
+            train.store = RocksStore.open(train.folder, train.lineage);
+            long flushed =
+                    train.store.flushed().heads().stream().mapToLong(Tag::tick).sum();
+            assertTrue(flushed > 0);
+            assertEquals(flushed, TestReplica.export(train.store).size());
+        }
+    }
+
+    private static CompletableFuture<Void> onItsOwnThread(Runnable work) {
+        return CompletableFuture.runAsync(work, task -> Thread.ofPlatform().start(task));
+    }
+}

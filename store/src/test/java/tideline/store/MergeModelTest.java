@@ -1,0 +1,139 @@
+package tideline.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Write;
+import tideline.record.merge.Origin;
+import tideline.record.merge.RecordState;
+
+/** The merge rules alone against the model. With no disk, it can afford far more histories than {@link StoreModelTest}. */
+class MergeModelTest {
+    @Property(tries = 1_000, shrinking = ShrinkingMode.OFF)
+    void deltasAndTrimmedSnapshotsInAnyLegalOrderGiveWhatTheModelDoes(@ForAll Random random) {
+        new History(random).run();
+    }
+
+    @Property(tries = 500, shrinking = ShrinkingMode.OFF)
+    void writesMergeToTheSameBytesHoweverTheyAreOrderedGroupedAndRepeated(@ForAll Random random) {
+        History.Replica replica = new History(random).run();
+        for (Key key : RandomEdits.KEYS) {
+            List<RecordState> parts = new ArrayList<>(List.of(RecordState.EMPTY));
+            for (Write write : replica.log) {
+                if (write.key().equals(key)) {
+                    parts.addAll(Collections.nCopies(random.nextInt(1, 3), RecordState.of(write)));
+                }
+            }
+            while (parts.size() > 1) {
+                parts.add(parts.remove(random.nextInt(parts.size())).merge(parts.remove(random.nextInt(parts.size()))));
+            }
+            assertEquals(replica.state(key), parts.getFirst());
+        }
+    }
+
+    private static final class History {
+        private final Random random;
+        private final Model model = new Model();
+        private final Lineage lineage = new Lineage();
+
+        History(Random random) {
+            this.random = random;
+        }
+
+        /** Returns one of the replicas. */
+        Replica run() {
+            List<Replica> replicas =
+                    List.of(new Replica("ann"), new Replica("bob"), new Replica("cat"), new Replica("ann"));
+            for (int step = 0; step < 80; step++) {
+                Replica replica = replicas.get(random.nextInt(replicas.size()));
+                Replica peer = replicas.get(random.nextInt(replicas.size()));
+                switch (random.nextInt(10)) {
+                    case 0 -> replica.restart();
+                    case 1, 2 -> replica.takeDelta(peer);
+                    case 3 -> replica.takeSnapshot(peer);
+                    default -> replica.write();
+                }
+                RandomEdits.KEYS.forEach(key -> assertEquals(
+                        model.read(key, replica.held), replica.state(key).visible(key)));
+            }
+            return replicas.getFirst();
+        }
+
+        final class Replica {
+            private final String name;
+            private final List<Write> log = new ArrayList<>();
+            private final Set<Tag> held = new HashSet<>();
+            private final Map<Key, RecordState> states = new HashMap<>();
+            private Tag next;
+
+            Replica(String name) {
+                this.name = name;
+                restart();
+            }
+
+            void restart() {
+                next = new Tag(random.nextLong(), 1);
+                lineage.add(new Clock(next.clock(), name, List.of()));
+            }
+
+            void write() {
+                Edit edit = RandomEdits.next(random, key -> model.read(key, held));
+                long highestStamp = log.stream().mapToLong(Write::stamp).max().orElse(0);
+                Write write = new Origin(lineage, name, this::state)
+                        .prepare(List.of(edit), next, highestStamp, random.nextInt(20))
+                        .getFirst();
+                next = new Tag(next.clock(), next.tick() + 1);
+                model.record(edit, name, write.tag(), write.stamp(), held);
+                apply(write);
+            }
+
+            void takeDelta(Replica source) {
+                missingFrom(source).stream().limit(random.nextInt(20)).forEach(this::apply);
+            }
+
+            void takeSnapshot(Replica source) {
+                Coverage base = new Coverage(lineage, ClockMap.of(held));
+                Map.copyOf(source.states)
+                        .forEach((key, state) -> states.put(key, state(key).merge(state.lacking(base))));
+                missingFrom(source).forEach(this::note);
+            }
+
+            RecordState state(Key key) {
+                return states.getOrDefault(key, RecordState.EMPTY);
+            }
+
+            private List<Write> missingFrom(Replica source) {
+                return source.log.stream()
+                        .filter(write -> !held.contains(write.tag()))
+                        .toList();
+            }
+
+            private void apply(Write write) {
+                states.put(write.key(), state(write.key()).merge(RecordState.of(write)));
+                note(write);
+            }
+
+            private void note(Write write) {
+                log.add(write);
+                held.add(write.tag());
+            }
+        }
+    }
+}
