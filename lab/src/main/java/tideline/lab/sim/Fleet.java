@@ -28,6 +28,7 @@ final class Fleet {
     /** Promise 4. */
     private static final Duration CONVERGENCE = Duration.ofSeconds(60);
 
+    private static final Duration SETTLING = Duration.ofSeconds(12);
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     private final RandomGenerator random;
@@ -157,6 +158,17 @@ final class Fleet {
     void convergeWithNothingLost() {
         converge();
         ledger.requireWithin(clients.saved(), survivingWrites(), "acknowledged writes are lost");
+    }
+
+    /** A fleet that has converged must fall quiet: a loop of requests or redials would otherwise go unnoticed. */
+    void requireRest() {
+        runFor(SETTLING);
+        long verdictsBefore = tally.verdicts();
+        runFor(Duration.ofSeconds(3));
+        Violation.unless(tally.verdicts() == verdictsBefore, "verdicts are still being given at rest:%n%s", this);
+        unsettled().ifPresent(problem -> {
+            throw new Violation("at rest, %s:%n%s".formatted(problem, this));
+        });
     }
 
     Machine at(String address) {

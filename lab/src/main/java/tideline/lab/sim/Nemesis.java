@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import tideline.sync.host.Lane;
+import tideline.sync.wire.Message;
 
 /** Breaks things at random. Faults overlap freely, and each ends by itself or when the nemesis stops. */
 final class Nemesis {
@@ -11,23 +12,37 @@ final class Nemesis {
 
     private final Fleet fleet;
     private final RandomGenerator random;
+    private final List<Fault> faults;
     private int clones;
     private boolean stopped;
 
-    Nemesis(Fleet fleet) {
+    Nemesis(Fleet fleet, List<Fault> faults) {
         this.fleet = fleet;
         this.random = fleet.random();
+        this.faults = faults;
     }
 
     /** Strikes again and again, until {@link #stop}. */
-    void start(List<Fault> faults, int meanGapMillis) {
+    void strikeAtRandom(int meanGapMillis) {
         later(random.nextInt(2 * meanGapMillis), () -> {
-            Fault fault = pick(faults);
-            Machine victim = fleet.anyMachine();
-            if (!(fault.destroysData() && isLastWitness(victim))) {
-                strike(fault, victim, fleet.anyMachine(), anyLengthMillis());
+            strike(fleet.anyMachine(), fleet.anyMachine());
+            strikeAtRandom(meanGapMillis);
+        });
+    }
+
+    /** Also strikes just after the messages on which a catch-up turns, since blind timing seldom hits those moments. */
+    void lieInWait() {
+        fleet.network().eavesdrop((from, to, message) -> {
+            int odds = switch (message) {
+                case Message.Offer _, Message.SnapshotSent _ -> 4;
+                case Message.Chunk _, Message.Ancestry _ -> 15;
+                case Message.Ruling _, Message.Common _ -> 60;
+                default -> 0;
+            };
+            if (odds > 0 && random.nextInt(odds) == 0) {
+                boolean atSender = random.nextBoolean();
+                later(random.nextInt(20), () -> strike(atSender ? from : to, atSender ? to : from));
             }
-            start(faults, meanGapMillis);
         });
     }
 
@@ -40,7 +55,12 @@ final class Nemesis {
         return fleet.name() == null && victim.number() == 0;
     }
 
-    private void strike(Fault fault, Machine victim, Machine other, int millis) {
+    private void strike(Machine victim, Machine other) {
+        Fault fault = pick(faults);
+        if (fault.destroysData() && isLastWitness(victim)) {
+            return;
+        }
+        int millis = anyLengthMillis();
         fleet.tell(() -> "%s %s (and %s, for %d ms)".formatted(fault, victim, other, millis));
         VirtualNetwork network = fleet.network();
         Runnable undo = switch (fault) {

@@ -32,10 +32,13 @@ final class RandomRun {
     private void run() {
         buildFleet();
         List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(fault -> fault == Fault.TUNNEL || random.nextInt(5) < 2)
+                .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 .toList();
-        Nemesis nemesis = new Nemesis(fleet);
-        nemesis.start(faults, oneOf(500, 2_000, 6_000));
+        Nemesis nemesis = new Nemesis(fleet, faults);
+        nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
+        if (random.nextBoolean()) {
+            nemesis.lieInWait();
+        }
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000));
         nemesis.stop();
         fleet.tell(() -> "healing");
@@ -44,6 +47,7 @@ final class RandomRun {
         } else {
             fleet.convergeWithNothingLost();
         }
+        fleet.requireRest();
         fleet.ledger().countForks(fleet.tally());
     }
 

@@ -2,6 +2,7 @@ package tideline.lab.sim;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
@@ -33,8 +34,25 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--messages", description = "In a single seed's story, show every message too.")
     boolean showsMessages;
 
+    @Option(
+            names = "--railway-day",
+            paramLabel = "REPLICAS",
+            description = "Instead of random faults, take a fleet of this size through a storm and a nine-hour outage.")
+    int replicas;
+
+    @Option(names = "--speed-up", description = "Divides the railway day's outages and retention.")
+    int speedUp = 1;
+
+    private final ObjectMapper json = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
     @Override
     public Integer call() throws JsonProcessingException {
+        if (replicas > 0) {
+            System.err.println("seed " + firstSeed);
+            RailwayDay.Report report = new RailwayDay(firstSeed, speedUp, System.err::println).run(replicas);
+            System.out.println(json.writeValueAsString(report));
+            return 0;
+        }
         if (count == 1) {
             replay();
             return 0;
@@ -66,7 +84,6 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private String summary(Seeds seeds, long seconds) throws JsonProcessingException {
-        ObjectMapper json = new ObjectMapper();
         ObjectNode line = json.createObjectNode()
                 .put("first_seed", firstSeed)
                 .put("clean", seeds.clean())

@@ -18,6 +18,7 @@ import tideline.sync.wire.Message;
 final class Socket implements Connection {
     private static final int LENGTH_PREFIX_BYTES = 4;
     private static final int LONGEST_PIECE_MILLIS = 400;
+    private static final int CONNECT_RETRY_MILLIS = 3000;
 
     private sealed interface Packet {
         record Connect() implements Packet {}
@@ -174,7 +175,11 @@ final class Socket implements Connection {
     @SuppressWarnings("ReferenceEquality")
     private void arrive(Packet packet, int pieceBytes) {
         if (network.isBlocked(machine, remote)) {
-            network.whenUnblocked(machine, remote, () -> arrive(packet, pieceBytes));
+            if (!(packet instanceof Packet.Connect)) {
+                network.whenUnblocked(machine, remote, () -> arrive(packet, pieceBytes));
+            } else if (!closed) {
+                timeline.after(CONNECT_RETRY_MILLIS, () -> arrive(packet, pieceBytes));
+            }
             return;
         }
         if (outbound.peek() == packet) {

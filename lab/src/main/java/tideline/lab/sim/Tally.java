@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import tideline.clock.Verdict;
 import tideline.sync.Event;
 
 /** How often each {@link Milestone} was reached. */
@@ -20,7 +21,7 @@ final class Tally {
 
     void count(Event event) {
         if (event instanceof Event.VerdictGiven given) {
-            count(Milestone.valueOf("VERDICT_" + given.verdict().kind().name()));
+            count(milestoneOf(given.verdict().kind()));
         } else if (event instanceof Event.SnapshotOffered offer && offer.firstChunk() > 0) {
             count(Milestone.SNAPSHOT_RESUMED);
         } else if (event instanceof Event.SnapshotInstalled) {
@@ -44,11 +45,22 @@ final class Tally {
         return counts.getOrDefault(milestone, 0L);
     }
 
+    long verdicts() {
+        return Arrays.stream(Verdict.Kind.values())
+                .map(Tally::milestoneOf)
+                .mapToLong(this::of)
+                .sum();
+    }
+
     List<Milestone> neverReached() {
         return counts.keySet().stream().filter(milestone -> of(milestone) == 0).toList();
     }
 
     Map<Milestone, Long> counts() {
         return new EnumMap<>(counts);
+    }
+
+    private static Milestone milestoneOf(Verdict.Kind kind) {
+        return Milestone.valueOf("VERDICT_" + kind.name());
     }
 }
