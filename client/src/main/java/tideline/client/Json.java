@@ -88,7 +88,7 @@ public final class Json {
         return text.hashCode();
     }
 
-    static <T> T read(String text, Class<T> type) {
+    public static <T> T read(String text, Class<T> type) {
         return unchecked(() -> MAPPER.readerFor(type)
                 .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readValue(text));

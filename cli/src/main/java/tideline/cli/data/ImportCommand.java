@@ -106,7 +106,7 @@ public final class ImportCommand extends DataCommand {
 
     private @Nullable Line parse(String text) {
         try {
-            return Json.parse(text).as(Line.class);
+            return Json.read(text, Line.class);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("line " + linesRead + ": " + e.getMessage(), e);
         }
