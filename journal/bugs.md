@@ -6,3 +6,5 @@
 | After a full disk, a replica that got no further write believed it full for ever, and refused every snapshot | the simulator: no convergence | it measures the room twice a second while full |
 | If a source took in many writes after its verdict, every snapshot it made was judged too large for the peer it was made for, and it made them for ever | the simulator: no convergence in 5% of seeds | a snapshot always goes to those it was made for |
 | In a quiet fleet a wiped depot turned down each peer's snapshot, in the hope of a delta from another | the simulator: no convergence in 3 of 6,000 seeds | a depot sends its map again when the peer falls below its cutoff |
+| An offline train gave no hint why: failed dials were neither logged nor in its status | starting a revoked train during the runbook drill | each down link carries `down_reason` |
+| "Falls off the log in" counted from the retention alone, so it was hours too hopeful for a size-bound log or a train that left while behind | reading the fleet view's source of figures | `Reach` allows for both |

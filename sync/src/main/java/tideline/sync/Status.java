@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param depotCutOff whether a train's depot has peers and can reach none of them
  * @param unsentWrites this replica's writes that no peer has confirmed
  * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
- * @param absent peers that have been linked since the process started, and are not now
+ * @param absent on a depot, peers that have been linked since the process started, and are not now
  */
 public record Status(
         String name,
@@ -44,6 +44,7 @@ public record Status(
      * @param streaming false for a link between depots that is only standing by
      * @param verdict the last that the peer gave this replica
      * @param clockSkewMillis how far the peer's wall clock is ahead of this one
+     * @param downReason why the last link or attempt ended, if there is no link now
      */
     public record Link(
             String peer,
@@ -59,13 +60,14 @@ public record Status(
             @Nullable Long peerEtaSeconds,
             long peerUnsentWrites,
             long silentMillis,
-            long clockSkewMillis) {
+            long clockSkewMillis,
+            @Nullable String downReason) {
 
-        public static Link down(String peer) {
-            return new Link(peer, null, false, false, null, null, 0, null, null, 0, null, 0, 0, 0);
+        public static Link down(String peer, @Nullable String reason) {
+            return new Link(peer, null, false, false, null, null, 0, null, null, 0, null, 0, 0, 0, reason);
         }
     }
 
-    /** @param secondsUntilSnapshot until the log no longer covers its gap, at the present retention; 0 if already so */
+    /** @param secondsUntilSnapshot roughly, until the log no longer covers its gap; 0 if already so */
     public record Absent(String peer, Role role, long silentSeconds, long secondsUntilSnapshot) {}
 }

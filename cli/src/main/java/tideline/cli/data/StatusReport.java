@@ -68,7 +68,7 @@ final class StatusReport {
         peaks.put(direction, peak);
         String bar = peak > writes ? "  " + Text.bar(1 - (double) writes / peak) : "";
         String timeLeft = etaSeconds > 0 ? ", about " + Text.duration(etaSeconds) + " left" : "";
-        return line(direction, writes == 0 ? "nothing known" : writes(writes) + timeLeft + bar);
+        return line(direction, writes == 0 ? "none" : writes(writes) + timeLeft + bar);
     }
 
     private static String traffic(JsonNode totals) {
@@ -97,7 +97,7 @@ final class StatusReport {
 
     private static String link(JsonNode link) {
         if (!link.path("up").asBoolean()) {
-            return "no link";
+            return "no link: " + link.path("down_reason").asText("none tried yet");
         }
         return "linked, %s; it lacks %s"
                 .formatted(text(link, "peer_state"), writes(number(link, "peer_missing_writes")));
@@ -110,7 +110,7 @@ final class StatusReport {
     }
 
     private static String line(String label, String value) {
-        return "  %-14s %s".formatted(label, value);
+        return "  %-15s %s".formatted(label, value);
     }
 
     private static String writes(long count) {

@@ -47,6 +47,7 @@ class PageIT {
         fleet.depot().records("defects", Json.class).patch(id, Map.of("__proto__", "the office's"));
         browser.awaitText("#state", "Offline");
         browser.awaitText("#sending", "1 write");
+        browser.awaitText("#fleet-rows", "no link: ");
         train.link().heal();
         browser.awaitText("#state", "Current");
         fleet.depot().after(inTunnel, PATIENCE).digest();

@@ -9,7 +9,7 @@ const MOSAIC_FROM_REPLICAS = 25;
 const SOON_SECONDS = 1800;
 
 /** Most urgent first. */
-const TONES = { silent: "bad", behind: "busy", current: "good", elsewhere: "idle" };
+const TONES = { silent: "bad", behind: "busy", current: "good", elsewhere: "idle", spare: "idle" };
 const STANDINGS = Object.keys(TONES);
 const names = new Intl.Collator("en", { numeric: true });
 
@@ -25,14 +25,16 @@ byId("mosaic").onclick = ({ target }) => {
 };
 
 export function showFleet(status, writers) {
-  // Later entries win: a link says more than an absence, and either says more than a name in the clock map.
   const known = [
     ...writers.filter((name) => name !== status.name).map((name) => ({ name, standing: "elsewhere", detail: "not linked to this depot" })),
-    ...status.links.filter((link) => !link.up).map((link) => unlinked(link, status)),
     ...status.absent.map(absent),
+    ...status.links.filter((link) => !link.up).map((link) => unlinked(link, status)),
     ...status.links.filter((link) => link.up).map(linked),
   ];
-  replicas = [...new Map(known.map((replica) => [replica.name, replica])).values()].sort((a, b) => names.compare(a.name, b.name));
+  // A replica may be in several of those lists. The later ones know more.
+  const byName = new Map();
+  for (const facts of known) byName.set(facts.name, { ...byName.get(facts.name), ...facts });
+  replicas = [...byName.values()].sort((a, b) => names.compare(a.name, b.name));
   byId("fleet-title").textContent = status.role === "depot" ? "Fleet" : "Depots";
   draw();
 }
@@ -53,7 +55,7 @@ function linked(link) {
 /** A train needs one depot at a time, so the others on its list are no worry while it has one. */
 function unlinked(link, status) {
   const spare = status.role === "train" && status.links.some((other) => other.up);
-  return { name: link.peer, standing: spare ? "elsewhere" : "silent", detail: "no link" };
+  return { name: link.peer, standing: spare ? "spare" : "silent", detail: spare ? "" : `no link: ${link.down_reason ?? "dialling"}` };
 }
 
 function absent({ peer, silent_seconds, seconds_until_snapshot }) {
@@ -73,6 +75,7 @@ function draw() {
   STANDINGS.forEach((standing, index) => {
     const total = replicas.filter((replica) => replica.standing === standing).length;
     filters[index].textContent = `${count(total)} ${standing}`;
+    filters[index].hidden = !total && TONES[standing] === "idle" && standing !== chosenStanding;
     filters[index].ariaPressed = String(standing === chosenStanding);
   });
   drawMosaic(matches);

@@ -11,7 +11,8 @@ import tideline.sync.local.Context;
 final class Absences {
     private static final int MOST_KEPT = 10_000;
 
-    private record Absence(Role role, long heardMillis) {}
+    /** @param hadAllMillis about when the first write that it lacks arrived here */
+    private record Absence(Role role, long heardMillis, long hadAllMillis) {}
 
     private final Context context;
     private final SequencedMap<String, Absence> byName = new LinkedHashMap<>();
@@ -20,8 +21,9 @@ final class Absences {
         this.context = context;
     }
 
-    void left(Link link) {
-        byName.putLast(link.name(), new Absence(link.role(), link.heardMillis()));
+    void left(Link link, long undeliveredWrites) {
+        long hadAllMillis = Math.min(link.heardMillis(), context.nowMillis() - reach().millisToLog(undeliveredWrites));
+        byName.putLast(link.name(), new Absence(link.role(), link.heardMillis(), hadAllMillis));
         if (byName.size() > MOST_KEPT) {
             byName.pollFirstEntry();
         }
@@ -32,16 +34,21 @@ final class Absences {
     }
 
     List<Status.Absent> describe() {
-        long retentionMillis = context.log().limits().retentionMillis();
+        Reach reach = reach();
         return byName.entrySet().stream()
                 .map(entry -> {
-                    long silentMillis = context.nowMillis() - entry.getValue().heardMillis();
+                    Absence absence = entry.getValue();
+                    long gapMillis = context.nowMillis() - absence.hadAllMillis();
                     return new Status.Absent(
                             entry.getKey(),
-                            entry.getValue().role(),
-                            silentMillis / 1000,
-                            Math.max(0, retentionMillis - silentMillis) / 1000);
+                            absence.role(),
+                            (context.nowMillis() - absence.heardMillis()) / 1000,
+                            reach.millisLeft(gapMillis) / 1000);
                 })
                 .toList();
+    }
+
+    private Reach reach() {
+        return new Reach(context.log().extent(), context.log().limits(), context.steadyWallMillis());
     }
 }

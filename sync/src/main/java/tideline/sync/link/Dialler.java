@@ -31,6 +31,9 @@ final class Dialler {
         @Nullable
         String name;
 
+        @Nullable
+        String lastFailure;
+
         long nextDialMillis;
         long shunnedUntilMillis = Long.MIN_VALUE;
 
@@ -68,7 +71,7 @@ final class Dialler {
     List<Status.Link> describeUnlinked() {
         return routes.stream()
                 .filter(route -> !isSelf(route) && (route.name == null || !links.isUp(route.name)))
-                .map(route -> Status.Link.down(route.name == null ? route.address : route.name))
+                .map(route -> Status.Link.down(route.name == null ? route.address : route.name, route.lastFailure))
                 .toList();
     }
 
@@ -91,8 +94,12 @@ final class Dialler {
         routes.stream().filter(route -> route.attempts.contains(link)).forEach(route -> route.name = link.name());
     }
 
-    void onClosed(Link link) {
-        routes.forEach(route -> route.attempts.remove(link));
+    void onClosed(Link link, String reason) {
+        for (Route route : routes) {
+            if (route.attempts.remove(link)) {
+                route.lastFailure = reason;
+            }
+        }
         if (link.session() != null && !context.isDepot()) {
             startOver();
         }

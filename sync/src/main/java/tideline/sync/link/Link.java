@@ -155,11 +155,12 @@ final class Link implements Connection.Listener, Peer {
         if (connection != null) {
             connection.close();
         }
+        long undeliveredWrites = 0;
         if (session != null) {
-            session.close();
+            undeliveredWrites = session.close();
             context.report(new Event.LinkDown(name(), reason));
         }
-        links.onClosed(this);
+        links.onClosed(this, reason, undeliveredWrites);
     }
 
     @Override

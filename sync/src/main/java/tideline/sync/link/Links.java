@@ -174,13 +174,13 @@ public final class Links implements Installation.Barrier {
         reconsider();
     }
 
-    void onClosed(Link link) {
+    void onClosed(Link link, String reason, long undeliveredWrites) {
         links.remove(link);
-        dialler.onClosed(link);
+        dialler.onClosed(link, reason);
         if (link.session() instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
-            if (!isUp(link.name())) {
-                absences.left(link);
+            if (context.isDepot() && !isUp(link.name())) {
+                absences.left(link, undeliveredWrites);
             }
             publish();
         }

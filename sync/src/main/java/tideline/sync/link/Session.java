@@ -149,9 +149,12 @@ final class Session implements Inbound.Link {
         link.send(mapSent);
     }
 
-    void close() {
+    /** Returns how many writes the peer was still to be sent. */
+    long close() {
+        long undelivered = outbound.missingWrites();
         inbound.close();
         outbound.close();
+        return undelivered;
     }
 
     Status.Link describe() {
@@ -172,7 +175,8 @@ final class Session implements Inbound.Link {
                 outbound.etaSeconds(),
                 heartbeat == null ? 0 : heartbeat.unsentWrites(),
                 link.silentMillis(),
-                heard.skewMillis());
+                heard.skewMillis(),
+                null);
     }
 
     @Override
