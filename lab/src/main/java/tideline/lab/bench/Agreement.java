@@ -5,24 +5,55 @@ import java.io.IOException;
 import java.util.List;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.workload.RecordShape;
+import tideline.lab.workload.Workload;
+import tideline.lab.workload.Writer;
+import tideline.record.Key;
 
 /** The check that ends a run, once writes have stopped. */
 final class Agreement {
     /** Promise 4. */
     private static final int SECONDS_TO_AGREE = 60;
 
+    private static final int MOST_DIGESTS = 3;
+    private static final int PAGES = 50;
+    private static final int PAGE_RECORDS = 1_000;
+
     private Agreement() {}
 
-    /** Every replica must hold the same writes and have the same digest, and hold the sample as it was written. */
-    static void check(Site site, List<ReplicaProcess> replicas, Report report)
-            throws IOException, InterruptedException {
-        List<Api> apis = replicas.stream().map(ReplicaProcess::api).toList();
+    /**
+     * Every replica must hold the same writes, show the same pages of records, and hold the sample as it was written.
+     * The first few also compare digests of everything, unless the site does without.
+     */
+    static void check(Site site, Report report) throws IOException, InterruptedException {
+        List<Api> apis = site.replicas().stream().map(ReplicaProcess::api).toList();
         Progress.say("checking the data of %d replicas", apis.size());
         awaitSameWrites(apis);
-        List<JsonNode> digests = Parallel.map(apis, api -> api.get("/v1/digest").json());
-        WrongResult.unless(allEqual(digests), "the digests differ: %s", digests);
-        int sampled = Parallel.map(apis, site.expected()::check).getFirst();
-        report.put("records", digests.getFirst().path("records").asLong()).put("records_sampled", sampled);
+        report.put(
+                "records_modelled", Parallel.map(apis, site.expected()::check).getFirst());
+        report.put("records_compared", comparePages(site.workload(), apis));
+        if (site.comparesDigests() && apis.size() > 1) {
+            List<Api> few = apis.subList(0, Math.min(apis.size(), MOST_DIGESTS));
+            List<JsonNode> digests =
+                    Parallel.map(few, api -> api.get("/v1/digest").json());
+            WrongResult.unless(allEqual(digests), "the digests differ: %s", digests);
+            report.put("records_digested", digests.getFirst().path("records").asLong());
+        }
+    }
+
+    /** Each page starts at a record that the workload might write. Returns how many records they held. */
+    private static long comparePages(Workload workload, List<Api> apis) throws IOException, InterruptedException {
+        Writer writer = workload.writer(-1);
+        int limit = workload.shape() == RecordShape.LARGE_BODIES ? 10 : PAGE_RECORDS;
+        long records = 0;
+        for (int i = 0; i < PAGES; i++) {
+            Key from = writer.next(0).key();
+            String path = "/v1/records/%s?limit=%d&after=%s".formatted(from.collection(), limit, from.id());
+            List<String> pages = Parallel.map(apis, api -> api.get(path).body());
+            WrongResult.unless(allEqual(pages), "the replicas differ in %s", path);
+            records += apis.getFirst().get(path).json().path("records").size();
+        }
+        return records;
     }
 
     private static void awaitSameWrites(List<Api> apis) throws IOException, InterruptedException {
@@ -51,7 +82,7 @@ final class Agreement {
         WrongResult.unless(status == 200, "%s did not become readable at %s: HTTP %d", tag, api.url(), status);
     }
 
-    private static boolean allEqual(List<JsonNode> answers) {
+    private static boolean allEqual(List<?> answers) {
         return answers.stream().distinct().count() == 1;
     }
 }

@@ -51,7 +51,7 @@ final class CatchUpBench extends Benchmark {
         if (fullLog) {
             report.put("writes_truncated_meanwhile", oldestTicks(depot) - oldestBefore);
         }
-        Agreement.check(site, site.replicas(), report);
+        Agreement.check(site, report);
     }
 
     private ReplicaProcess prepare(Site site) throws IOException, InterruptedException {

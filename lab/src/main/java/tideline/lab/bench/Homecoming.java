@@ -106,6 +106,11 @@ final class Homecoming {
         return depotCpuSeconds;
     }
 
+    /** What it spent beyond what the fleet's writes were costing it just before. */
+    double depotAddedCpuSeconds() {
+        return depotCpuSeconds - depotBusyCores * seconds();
+    }
+
     long linkBytes() {
         return arrivals.stream().mapToLong(Arrival::linkBytes).sum();
     }

@@ -24,7 +24,7 @@ final class LocalWritesBench extends Benchmark {
         ReplicaProcess depot = site.depot(Past.DEPOT);
         Train train = site.train(0, depot);
         train.link().heal();
-        Parallel.forEach(List.of(depot, train.replica()), ReplicaProcess::start);
+        Parallel.forEach(site.replicas(), ReplicaProcess::start);
         List<Clients> clients = IntStream.range(0, clientCount + BATCH_CLIENTS)
                 .mapToObj(group -> new Clients(site, train.api(), group, 10))
                 .toList();
@@ -39,7 +39,7 @@ final class LocalWritesBench extends Benchmark {
         Latencies singles = flatOut(rest, each -> each.send(each.next(1).getFirst(), ""));
         report.put("clients", clientCount).put("single_writes_per_second", singles.count() / seconds);
         singles.reportTo(report, "single");
-        Agreement.check(site, List.of(depot, train.replica()), report);
+        Agreement.check(site, report);
     }
 
     private Latencies flatOut(List<Clients> clients, Parallel.Action<Clients> call)

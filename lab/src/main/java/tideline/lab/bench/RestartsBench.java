@@ -47,7 +47,7 @@ final class RestartsBench extends Benchmark {
             latencies.reportTo(report.put("dial_to_verdict_p50_ms", latencies.millisAt(50)), "dial_to_verdict");
         }
         report.put("depot_peak_mb", new Meter(depot).peakMegabytes());
-        Agreement.check(site, site.replicas(), report);
+        Agreement.check(site, report);
     }
 
     /** Nothing is missing, so all that crosses a real train's link is TLS, handshake and verdicts. */

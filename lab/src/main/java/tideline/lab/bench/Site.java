@@ -24,19 +24,20 @@ final class Site implements AutoCloseable {
 
     private final Path root;
     private final Workload workload;
-    private final int rate;
+    private final SiteOptions options;
     private final @Nullable Path profile;
     private final Authority authority;
     private final Expected expected;
     private final List<ReplicaProcess> replicas = new ArrayList<>();
     private final List<LinkProxy> links = new ArrayList<>();
 
-    Site(Path parent, Workload workload, int rate, @Nullable Path profile)
-            throws IOException, GeneralSecurityException {
-        this.root = Files.createTempDirectory(Files.createDirectories(parent), "tideline-bench-");
-        this.workload = workload;
-        this.rate = rate;
-        this.profile = profile == null ? null : Files.createDirectories(profile).toAbsolutePath();
+    Site(SiteOptions options) throws IOException, GeneralSecurityException {
+        this.options = options;
+        this.root = Files.createTempDirectory(Files.createDirectories(options.dir), "tideline-bench-");
+        this.workload = new Workload(options.seed, options.assets, options.shape);
+        this.profile = options.profile == null
+                ? null
+                : Files.createDirectories(options.profile).toAbsolutePath();
         this.authority = Authority.create(root.resolve("certs"), "bench");
         this.expected = new Expected(workload);
     }
@@ -54,7 +55,11 @@ final class Site implements AutoCloseable {
 
     /** The writes a second that go on during the measurement. */
     int rate() {
-        return rate;
+        return options.rate;
+    }
+
+    boolean comparesDigests() {
+        return !options.noDigest;
     }
 
     Expected expected() {

@@ -44,7 +44,7 @@ final class SnapshotBench extends Benchmark {
         report.put("link_mb", homecoming.linkBytes() / 1e6 / trains).put("cuts", cutsMade);
         report.put("live_writes", homecoming.total("writes") / trains);
         link.reportTo(report, homecoming.seconds(), homecoming.linkBytes() / trains);
-        Agreement.check(site, site.replicas(), report);
+        Agreement.check(site, report);
     }
 
     private void prepare(Site site) throws IOException, InterruptedException {

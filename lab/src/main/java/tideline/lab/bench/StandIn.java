@@ -104,8 +104,8 @@ final class StandIn implements AutoCloseable {
 
     @Override
     public void close() {
-        network.close();
         loop.close();
+        network.close();
     }
 
     private final class Listener implements Connection.Listener {

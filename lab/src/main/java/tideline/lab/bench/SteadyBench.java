@@ -1,7 +1,6 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +42,7 @@ final class SteadyBench extends Benchmark {
         Train train = site.train(0, depot, "--log-retention", retention);
         train.link().shape(link.shape());
         train.link().heal();
-        Parallel.forEach(List.of(depot, train.replica()), ReplicaProcess::start);
+        Parallel.forEach(site.replicas(), ReplicaProcess::start);
         site.awaitIdle();
         try (FleetFeed feed = new FleetFeed(site, past, depot)) {
             Progress.say("warming up");
@@ -51,7 +50,7 @@ final class SteadyBench extends Benchmark {
             stream(depot, train, feed, report);
             restart(train, report);
         }
-        Agreement.check(site, List.of(depot, train.replica()), report);
+        Agreement.check(site, report);
     }
 
     private void stream(ReplicaProcess depot, Train train, FleetFeed feed, Report report)

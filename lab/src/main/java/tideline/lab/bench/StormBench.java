@@ -58,8 +58,9 @@ final class StormBench extends Benchmark {
         WrongResult.unless(homecoming.total("snapshots") == 0, "a train was sent to a snapshot");
         toVerdict.reportTo(report.put("handshakes", toVerdict.count()), "dial_to_verdict");
         report.put("writes_per_depot_cpu_second", homecoming.total("writes") / homecoming.depotCpuSeconds());
+        report.put("writes_per_added_cpu_second", homecoming.total("writes") / homecoming.depotAddedCpuSeconds());
         report.put("link_bytes_per_write", (double) homecoming.linkBytes() / homecoming.total("writes"));
-        Agreement.check(site, site.replicas(), report);
+        Agreement.check(site, report);
     }
 
     private void shakeHands(Site site, ReplicaProcess depot, ClockMap map) throws IOException, InterruptedException {

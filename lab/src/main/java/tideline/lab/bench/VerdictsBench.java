@@ -49,7 +49,7 @@ final class VerdictsBench extends Benchmark {
             Latencies latencies = ask(site, train, TIMED_ASKS);
             latencies.reportTo(report.put("verdict_p50_ms", latencies.millisAt(50)), "verdict");
         }
-        Agreement.check(site, site.replicas(), report);
+        Agreement.check(site, report);
     }
 
     /** Returns a map that lacks only one write, which is a sixth of the way along the log. */

@@ -1,0 +1,34 @@
+package tideline.lab.bench;
+
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import tideline.lab.workload.RecordShape;
+import tideline.lab.workload.Workload;
+
+/** The flags that every benchmark takes. */
+final class SiteOptions {
+    @Option(names = "--seed", description = "Repeats an earlier run's workload.", showDefaultValue = Visibility.NEVER)
+    long seed = RandomGenerator.getDefault().nextLong(1L << 53);
+
+    @Option(names = "--assets", description = "How many asset ids there are.")
+    int assets = Workload.DEFAULT_ASSETS;
+
+    @Option(names = "--shape", description = "The records: ${COMPLETION-CANDIDATES}.")
+    RecordShape shape = RecordShape.RAILWAY;
+
+    @Option(names = "--rate", description = "Writes a second that go on meanwhile.")
+    int rate = Workload.WRITES_PER_SECOND;
+
+    @Option(names = "--dir", description = "Where to put the replicas' folders while it runs.")
+    Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--profile", description = "Keeps each replica's log and flight recording in this folder.")
+    @Nullable
+    Path profile;
+
+    @Option(names = "--no-digest", description = "Checks samples only. A digest of 100 million records takes minutes.")
+    boolean noDigest;
+}
