@@ -88,9 +88,7 @@ final class ContentsView implements RowSource {
         requireOpen();
         byte[] rowKey = Keys.of(key);
         ByteWriter entries = new ByteWriter(256);
-        for (Run run : runs) {
-            run.appendState(rowKey, entries);
-        }
+        Run.appendStates(runs, rowKey, entries);
         byte[] onDisk = contents.disk().get(rowKey);
         return new RecordState((onDisk == null ? entries : entries.raw(onDisk)).toBytes());
     }

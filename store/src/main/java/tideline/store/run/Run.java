@@ -7,12 +7,21 @@ import tideline.clock.ByteWriter;
 
 /** Immutable rows with distinct keys, in order. Two arrays hold them all, so the collector has nothing to trace. */
 public final class Run {
+    private static final int ROWS_FILTERED_IN_ONE_SEARCH = 32;
+
+    /** Larger runs are few, and building a filter for one would hold up the reader that it fell to. */
+    private static final int MAX_FILTERED_ROWS = 100_000;
+
     private final byte[] bytes;
 
     /** Where each row's key and state start, and then where the last row ends. */
     private final int[] bounds;
 
     private final int size;
+
+    // Readers may race on these two. At worst a filter is built late, or twice.
+    private @Nullable KeyFilter filter;
+    private int searches;
 
     Run(byte[] bytes, int[] bounds, int size) {
         this.bytes = bytes;
@@ -44,8 +53,26 @@ public final class Run {
         return Arrays.copyOfRange(bytes, bounds[2 * row], bounds[2 * row + 1]);
     }
 
-    /** Appends the entries that this run has for a key, if any. */
-    public void appendState(byte[] key, ByteWriter out) {
+    /** Appends the entries that the runs have for a key, if any. */
+    public static void appendStates(List<Run> runs, byte[] key, ByteWriter out) {
+        long hash = KeyFilter.hash(key, 0, key.length);
+        for (Run run : runs) {
+            if (run.mayHold(hash)) {
+                run.appendState(key, out);
+            }
+        }
+    }
+
+    /** The filter is built once searching has cost about as much, so a replica that nobody reads never pays for it. */
+    private boolean mayHold(long hash) {
+        KeyFilter known = filter;
+        if (known == null && ++searches > size / ROWS_FILTERED_IN_ONE_SEARCH && size <= MAX_FILTERED_ROWS) {
+            filter = new KeyFilter(bytes, bounds, size);
+        }
+        return known == null || known.mayHold(hash);
+    }
+
+    private void appendState(byte[] key, ByteWriter out) {
         int row = firstAtOrAfter(key);
         if (row < size() && compare(row, key) == 0) {
             out.raw(bytes, bounds[2 * row + 1], bounds[2 * row + 2] - bounds[2 * row + 1]);
