@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,19 +31,6 @@ import tideline.server.Units;
 @Command(
         name = "tideline",
         description = "A replicated database whose copies keep taking writes while they are cut off.",
-        subcommands = {
-            ServeCommand.class,
-            CertsCommand.class,
-            StatusCommand.class,
-            GetCommand.class,
-            WriteCommand.Put.class,
-            WriteCommand.Patch.class,
-            WriteCommand.Delete.class,
-            ScanCommand.class,
-            ConflictsCommand.class,
-            ImportCommand.class,
-            ExportCommand.class
-        },
         footer = {
             "  prepare    Makes the cache with which replicas start sooner and share memory.",
             "%nIn a source tree also:",
@@ -54,6 +42,19 @@ import tideline.server.Units;
             "  ycsb       Runs YCSB's workloads A to F against a small fleet."
         })
 public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
+            ServeCommand.class,
+            CertsCommand.class,
+            StatusCommand.class,
+            GetCommand.class,
+            WriteCommand.Put.class,
+            WriteCommand.Patch.class,
+            WriteCommand.Delete.class,
+            ScanCommand.class,
+            ConflictsCommand.class,
+            ImportCommand.class,
+            ExportCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -62,11 +63,17 @@ public final class Main {
     boolean help;
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        System.exit(commandLine(args).execute(args));
     }
 
-    public static CommandLine commandLine() {
-        return new CommandLine(new Main())
+    /** Has only the command that the arguments name, if they name one: setting up all of them slows every start. */
+    public static CommandLine commandLine(String... args) {
+        var tideline = new CommandLine(new Main());
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0 && args[0].equals(command.getAnnotation(Command.class).name()))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(tideline::addSubcommand);
+        return tideline
                 .registerConverter(Duration.class, Main::duration)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)

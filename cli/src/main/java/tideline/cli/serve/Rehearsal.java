@@ -50,7 +50,7 @@ public final class Rehearsal {
         args.add("--http=127.0.0.1:0");
         args.add("--data=" + dir.resolve(role));
         args.add("--tls=" + fleet.issue(role, List.of(), Duration.ofDays(1)));
-        ServeCommand serve = Main.commandLine()
+        ServeCommand serve = Main.commandLine("serve")
                 .parseArgs(args.toArray(String[]::new))
                 .asCommandLineList()
                 .getLast()
