@@ -123,6 +123,7 @@ public final class Server implements AutoCloseable {
             stopped.completeOnTimeout(null, GRACE.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
             boolean quiet = loop.halt(GRACE);
+            node.endShutdown();
             network.close();
             if (quiet && http.awaitSilence(GRACE)) {
                 resources.close();

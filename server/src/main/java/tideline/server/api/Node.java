@@ -3,6 +3,9 @@ package tideline.server.api;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -27,6 +30,7 @@ public final class Node {
     private final Replica replica;
     private final ThreadedLoop loop;
     private final Storage storage;
+    private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
     private volatile boolean stopping;
 
     public Node(Replica replica, ThreadedLoop loop, Storage storage) {
@@ -38,6 +42,11 @@ public final class Node {
     /** Cuts short every wait and feed, so that a shutdown need not sit them out. Writes still finish. */
     public void beginShutdown() {
         stopping = true;
+    }
+
+    /** Lets go of the requests that the loop, now halted, will never answer. */
+    public void endShutdown() {
+        awaited.forEach(answer -> answer.cancel(false));
     }
 
     boolean isStopping() {
@@ -89,7 +98,7 @@ public final class Node {
             if (poll(met, Math.min(left, RECHECK_NANOS)) != null) {
                 return true;
             }
-            if (stopping || request.clientHasGone()) {
+            if (stopping || loop.isHalted() || request.clientHasGone()) {
                 break;
             }
         }
@@ -101,16 +110,18 @@ public final class Node {
         return await(met);
     }
 
-    private <T> T await(CompletableFuture<T> future) throws IOException {
-        while (true) {
-            T result = poll(future, RECHECK_NANOS);
-            if (result != null) {
-                return result;
-            }
+    private <T> T await(CompletableFuture<T> answer) throws IOException {
+        awaited.add(answer);
+        try {
             if (loop.isHalted()) {
-                // A write may or may not be in the log by now. Only hanging up says so truthfully.
-                throw new IOException("the replica has stopped");
+                answer.cancel(false);
             }
+            return answer.join();
+        } catch (CancellationException e) {
+            // A write may or may not be in the log by now. Only hanging up says so truthfully.
+            throw new IOException("the replica has stopped", e);
+        } finally {
+            awaited.remove(answer);
         }
     }
 

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -45,9 +46,12 @@ final class Wire extends ChannelInboundHandlerAdapter {
     private static final int MAX_QUEUED_PARTS = 4;
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration HALF_OPEN = Duration.ofSeconds(2);
+    private static final long ALARM_MILLIS = 500;
+    private static final Optional<Part> END = Optional.of(new End());
 
     private final Channel channel;
-    private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
+    private volatile long deadlineNanos;
     private volatile boolean midRequest;
     private volatile boolean inputEnded;
     private volatile long inputEndedAtNanos;
@@ -55,19 +59,34 @@ final class Wire extends ChannelInboundHandlerAdapter {
     Wire(Channel channel) {
         this.channel = channel;
         channel.pipeline().addLast(new Decoder(), new HttpResponseEncoder(), this);
+        var alarm = channel.eventLoop().scheduleWithFixedDelay(this::wakeIfOverdue, ALARM_MILLIS, ALARM_MILLIS, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> alarm.cancel(false));
     }
 
-    /** The next part, or null if none came in time. */
+    /** The next part, or null if none came in time. Time is kept only to within {@link #ALARM_MILLIS}. */
     @Nullable
     Part take(Duration timeout) throws InterruptedIOException {
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
         try {
-            Part part = parts.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
-            if (parts.isEmpty() && !channel.config().isAutoRead()) {
+            Optional<Part> part = parts.take();
+            while (part.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                part = parts.take();
+            }
+            if (part.equals(END)) {
+                parts.add(END);
+            } else if (parts.isEmpty() && !channel.config().isAutoRead()) {
                 channel.eventLoop().execute(this::readIfThereIsRoom);
             }
-            return part;
+            return part.orElse(null);
         } catch (InterruptedException _) {
             throw new InterruptedIOException();
+        }
+    }
+
+    // One coarse alarm for the connection, because a timer for each wait wakes another thread twice a request.
+    private void wakeIfOverdue() {
+        if (parts.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
+            parts.add(Optional.empty());
         }
     }
 
@@ -91,12 +110,12 @@ final class Wire extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (((HttpObject) message).decoderResult().isFailure()) {
-            parts.add(new Malformed(((HttpObject) message).decoderResult().cause()));
+            parts.add(Optional.of(new Malformed(((HttpObject) message).decoderResult().cause())));
         } else if (message instanceof HttpRequest request) {
-            parts.add(new Head(request));
+            parts.add(Optional.of(new Head(request)));
         } else if (message instanceof HttpContent content) {
             midRequest = !(content instanceof LastHttpContent);
-            parts.add(new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent));
+            parts.add(Optional.of(new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent)));
         }
         ReferenceCountUtil.release(message);
         if (parts.size() >= MAX_QUEUED_PARTS) {
@@ -115,13 +134,13 @@ final class Wire extends ChannelInboundHandlerAdapter {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEndedAtNanos = System.nanoTime();
             inputEnded = true;
-            parts.add(new End());
+            parts.add(END);
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        parts.add(new End());
+        parts.add(END);
     }
 
     @Override
