@@ -28,10 +28,10 @@ final class KeyFilter {
     }
 
     private int wordOf(long hash) {
-        return (int) ((hash >>> 32) * words.length >>> 32);
+        return (int) (((hash >>> 32) * words.length) >>> 32);
     }
 
     private static long bitsOf(long hash) {
-        return 1L << (hash >>> 14) | 1L << (hash >>> 20) | 1L << (hash >>> 26);
+        return (1L << (hash >>> 14)) | (1L << (hash >>> 20)) | (1L << (hash >>> 26));
     }
 }
