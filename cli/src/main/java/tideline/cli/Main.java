@@ -70,11 +70,11 @@ public final class Main {
     public static CommandLine commandLine(String... args) {
         var tideline = new CommandLine(new Main());
         List<Class<?>> named = COMMANDS.stream()
-                .filter(command -> args.length > 0 && args[0].equals(command.getAnnotation(Command.class).name()))
+                .filter(command -> args.length > 0
+                        && args[0].equals(command.getAnnotation(Command.class).name()))
                 .toList();
         (named.isEmpty() ? COMMANDS : named).forEach(tideline::addSubcommand);
-        return tideline
-                .registerConverter(Duration.class, Main::duration)
+        return tideline.registerConverter(Duration.class, Main::duration)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(Main::misused)

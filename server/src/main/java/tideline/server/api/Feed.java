@@ -37,7 +37,7 @@ final class Feed {
     private final OutputStream out;
     private final Coverage nothing;
     private Coverage readable;
-    private long flushedAtNanos = System.nanoTime();
+    private long keptAliveAtNanos = System.nanoTime();
 
     Feed(Node node, Changes changes, Request request, @Nullable String collection, OutputStream out) {
         this.node = node;
@@ -54,6 +54,8 @@ final class Feed {
         Cursor cursor = begin(start);
         while (!node.isStopping()) {
             cursor = advance(cursor);
+            // The id moves a subscriber to a quiet collection past the writes that it was not sent.
+            keepAlive(": still here\nid: " + cursor);
         }
     }
 
@@ -96,7 +98,7 @@ final class Feed {
             }
             position += block.writeCount();
         }
-        flush();
+        out.flush();
         request.giveWay();
         return from.at(next);
     }
@@ -140,7 +142,7 @@ final class Feed {
 
     private Cursor announce(String event, Cursor cursor, String data) throws IOException {
         out.write(("id: " + cursor + "\nevent: " + event + "\ndata: " + data + "\n\n").getBytes(UTF_8));
-        flush();
+        out.flush();
         return cursor;
     }
 
@@ -148,6 +150,7 @@ final class Feed {
         while (!isEnough.test(readable)) {
             readable = new Coverage(storage.lineage(), storage.store().applied());
             if (!isEnough.test(readable)) {
+                keepAlive(": waiting for writes to become readable");
                 idle();
             }
         }
@@ -155,15 +158,14 @@ final class Feed {
 
     private void idle() throws IOException {
         request.giveWay();
-        if (System.nanoTime() - flushedAtNanos > KEEP_ALIVE_NANOS) {
-            out.write(": nothing new\n\n".getBytes(UTF_8));
-            flush();
-        }
         LockSupport.parkNanos(POLL_NANOS);
     }
 
-    private void flush() throws IOException {
-        out.flush();
-        flushedAtNanos = System.nanoTime();
+    private void keepAlive(String line) throws IOException {
+        if (System.nanoTime() - keptAliveAtNanos > KEEP_ALIVE_NANOS) {
+            keptAliveAtNanos = System.nanoTime();
+            out.write((line + "\n\n").getBytes(UTF_8));
+            out.flush();
+        }
     }
 }

@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,7 +30,7 @@ public final class Node {
     private final Replica replica;
     private final ThreadedLoop loop;
     private final Storage storage;
-    private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
+    private final Set<Runnable> cancellers = ConcurrentHashMap.newKeySet();
     private volatile boolean stopping;
 
     public Node(Replica replica, ThreadedLoop loop, Storage storage) {
@@ -46,7 +46,7 @@ public final class Node {
 
     /** Lets go of the requests that the loop, now halted, will never answer. */
     public void endShutdown() {
-        awaited.forEach(answer -> answer.cancel(false));
+        cancellers.forEach(Runnable::run);
     }
 
     boolean isStopping() {
@@ -111,17 +111,18 @@ public final class Node {
     }
 
     private <T> T await(CompletableFuture<T> answer) throws IOException {
-        awaited.add(answer);
+        Runnable cancel = () -> answer.cancel(false);
+        cancellers.add(cancel);
         try {
             if (loop.isHalted()) {
-                answer.cancel(false);
+                cancel.run();
             }
             return answer.join();
         } catch (CancellationException e) {
             // A write may or may not be in the log by now. Only hanging up says so truthfully.
             throw new IOException("the replica has stopped", e);
         } finally {
-            awaited.remove(answer);
+            cancellers.remove(cancel);
         }
     }
 

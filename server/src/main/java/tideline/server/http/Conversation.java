@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.server.net.Crowd;
 
 /** The requests of one connection, answered in order on one virtual thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
@@ -33,9 +34,9 @@ final class Conversation implements Runnable {
     private final BodyBudget budget;
     private volatile long idleSinceNanos = System.nanoTime();
 
-    Conversation(Channel channel, Handler handler, BodyBudget budget) {
+    Conversation(Channel channel, Handler handler, BodyBudget budget, Crowd slowReaders) {
         this.channel = channel;
-        this.wire = new Wire(channel);
+        this.wire = new Wire(channel, slowReaders);
         this.handler = handler;
         this.budget = budget;
     }

@@ -3,25 +3,36 @@ package tideline.server.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import tideline.server.net.Crowd;
 
 /**
  * Speaks HTTP/1.1 on the channels that it is given, within bounded memory.
  *
- * <p>At the bound on connections, the one that has been idle longest makes room, so that holding sockets open locks
+ * <p>At the bound on connections, those that have been idle longest make room, so that holding sockets open locks
  * nobody out. If all are busy, newcomers wait in the kernel's backlog.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
 public final class HttpService {
+    /** Each holds the record that it is being sent, which may be megabytes. */
+    private static final int MAX_SLOW_READERS = 256;
+
+    /** A connection that is newer than this may well have a request on its way. */
+    private static final Duration MIN_IDLE = Duration.ofMillis(500);
+
+    private static final long RETRY_MILLIS = 50;
+
     private final Handler handler;
     private final int maxConnections;
     private final BodyBudget budget;
+    private final Crowd slowReaders = new Crowd(MAX_SLOW_READERS);
     private final Map<Channel, Conversation> conversations = new ConcurrentHashMap<>();
+    private final AtomicBoolean paused = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public HttpService(Handler handler, int maxConnections, long bodyBudgetBytes) {
@@ -33,19 +44,19 @@ public final class HttpService {
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (conversations.size() >= maxConnections && !dismissIdlest()) {
-            channel.parent().config().setAutoRead(false);
-        }
-        var conversation = new Conversation(channel, handler, budget);
+        var conversation = new Conversation(channel, handler, budget, slowReaders);
         conversations.put(channel, conversation);
         threads.execute(() -> {
             try {
                 conversation.run();
             } finally {
                 conversations.remove(channel);
-                channel.parent().config().setAutoRead(true);
             }
         });
+        if (conversations.size() > maxConnections && paused.compareAndSet(false, true)) {
+            channel.parent().config().setAutoRead(false);
+            makeRoom(channel.parent());
+        }
     }
 
     public int connectionCount() {
@@ -69,11 +80,21 @@ public final class HttpService {
         return threads.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private boolean dismissIdlest() {
-        var idlest = conversations.entrySet().stream()
-                .filter(entry -> entry.getKey().isOpen() && entry.getValue().idleSinceNanos() != Conversation.BUSY)
-                .min(Comparator.comparingLong(entry -> entry.getValue().idleSinceNanos()));
-        idlest.ifPresent(entry -> entry.getKey().close());
-        return idlest.isPresent();
+    /** Accepts again once the connections are within their bound. */
+    private void makeRoom(Channel port) {
+        int excess = conversations.size() - maxConnections;
+        if (excess <= 0) {
+            paused.set(false);
+            port.config().setAutoRead(true);
+            return;
+        }
+        long idleBefore = System.nanoTime() - MIN_IDLE.toNanos();
+        conversations.entrySet().stream()
+                .map(entry -> Map.entry(entry.getKey(), entry.getValue().idleSinceNanos()))
+                .filter(entry -> entry.getValue() < idleBefore)
+                .sorted(Map.Entry.comparingByValue())
+                .limit(excess + maxConnections / 16)
+                .forEach(entry -> entry.getKey().close());
+        port.eventLoop().schedule(() -> makeRoom(port), RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
 }

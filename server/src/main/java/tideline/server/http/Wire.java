@@ -24,6 +24,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tideline.server.net.Crowd;
 
 /**
  * A blocking view of one HTTP channel. Netty's thread fills a short queue and stops reading when it is full; the
@@ -50,16 +51,19 @@ final class Wire extends ChannelInboundHandlerAdapter {
     private static final Optional<Part> END = Optional.of(new End());
 
     private final Channel channel;
+    private final Crowd slowReaders;
     private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
     private volatile long deadlineNanos;
     private volatile boolean midRequest;
     private volatile boolean inputEnded;
     private volatile long inputEndedAtNanos;
 
-    Wire(Channel channel) {
+    Wire(Channel channel, Crowd slowReaders) {
+        this.slowReaders = slowReaders;
         this.channel = channel;
         channel.pipeline().addLast(new Decoder(), new HttpResponseEncoder(), this);
-        var alarm = channel.eventLoop().scheduleWithFixedDelay(this::wakeIfOverdue, ALARM_MILLIS, ALARM_MILLIS, TimeUnit.MILLISECONDS);
+        var alarm = channel.eventLoop()
+                .scheduleWithFixedDelay(this::wakeIfOverdue, ALARM_MILLIS, ALARM_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> alarm.cancel(false));
     }
 
@@ -102,7 +106,13 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     void send(Object message) throws IOException {
         ChannelFuture sent = channel.writeAndFlush(message);
-        if (!channel.isWritable() && !(sent.awaitUninterruptibly(SEND_TIMEOUT.toMillis()) && sent.isSuccess())) {
+        if (channel.isWritable()) {
+            return;
+        }
+        slowReaders.join(channel);
+        sent.awaitUninterruptibly(SEND_TIMEOUT.toMillis());
+        slowReaders.leave(channel);
+        if (!sent.isSuccess()) {
             throw new IOException("the client has gone, or stopped reading");
         }
     }
@@ -110,12 +120,14 @@ final class Wire extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (((HttpObject) message).decoderResult().isFailure()) {
-            parts.add(Optional.of(new Malformed(((HttpObject) message).decoderResult().cause())));
+            parts.add(Optional.of(
+                    new Malformed(((HttpObject) message).decoderResult().cause())));
         } else if (message instanceof HttpRequest request) {
             parts.add(Optional.of(new Head(request)));
         } else if (message instanceof HttpContent content) {
             midRequest = !(content instanceof LastHttpContent);
-            parts.add(Optional.of(new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent)));
+            parts.add(Optional.of(
+                    new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent)));
         }
         ReferenceCountUtil.release(message);
         if (parts.size() >= MAX_QUEUED_PARTS) {

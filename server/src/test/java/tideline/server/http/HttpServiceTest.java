@@ -122,6 +122,23 @@ class HttpServiceTest implements Handler {
     }
 
     @Test
+    void aNewcomerWaitsWhileAllAreBusyAndIsServedOnceTheyAreIdle() throws Exception {
+        List<Socket> busy = new ArrayList<>();
+        for (int i = 0; i <= MAX_CONNECTIONS; i++) {
+            busy.add(send(put("busy", 1, 0)));
+        }
+        eventually("all are in", () -> service.connectionCount() > MAX_CONNECTIONS);
+        Socket newcomer = send(put("newcomer", 0, 0));
+        for (Socket client : busy) {
+            client.getOutputStream().write('x');
+        }
+        assertTrue(finish(newcomer).endsWith("<newcomer 0>"));
+        for (Socket client : busy) {
+            assertTrue(finish(client).endsWith("<busy 1>"));
+        }
+    }
+
+    @Test
     void aReaderThatStallsHoldsUpItsAnswerAndNotMemory() throws Exception {
         Socket stalled = send(put("endless", 0, 0));
         eventually("the answer stops growing", () -> {
