@@ -10,5 +10,6 @@
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-log</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-store</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.code-intelligence</groupId><artifactId>jazzer-junit</artifactId></dependency>
   </dependencies>
 </project>

@@ -1,0 +1,77 @@
+package tideline.sync.wire;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.MalformedException;
+import tideline.clock.Tag;
+import tideline.sync.Role;
+import tideline.sync.State;
+
+/** The input is one link's frames, each after a byte of length. Set JAZZER_FUZZ=1 to search beyond the seeds. */
+class CodecFuzzTest {
+    static Stream<byte[]> seeds() {
+        var membership = new Membership(7, Membership.Rank.values()[1], true);
+        var stance = new Message.Stance(State.CURRENT, false, true, List.of(), membership, 0);
+        ClockMap map = ClockMap.of(List.of(new Tag(1, 20), new Tag(2, 300)));
+        return Stream.of(
+                link(
+                        new Message.Hello("train-17", Role.TRAIN, 3, membership),
+                        new Message.Holding(map, false, true, false),
+                        new Message.Common(map, ClockMap.EMPTY),
+                        new Message.Request(1, map, 0, 0)),
+                link(new Message.Heartbeat(5, 4, 1_000, 9, 0, stance), new Message.Refusal("another fleet")),
+                link(
+                        new Message.AncestryWanted(1, map.heads()),
+                        new Message.Ancestry(1, List.of(new Clock(3, "train-17", map.heads())), true)),
+                link(
+                        new Message.Writes(1, 9, true, List.of(new byte[] {1, 2})),
+                        new Message.Offer(2, 8, ClockMap.EMPTY, map, 0),
+                        new Message.Chunk(2, 1, new byte[] {3}),
+                        new Message.Ack(2, 1)));
+    }
+
+    /** Any other exception would stop the replica, where this one ends only the link. */
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "60s")
+    void aFrameIsMalformedOrElseAMessageThatSurvivesBeingSentOn(byte[] frames) {
+        var codec = new Codec();
+        int at = 0;
+        while (frames != null && at < frames.length) {
+            int end = Math.min(frames.length, at + 1 + (frames[at] & 0xff));
+            Message message;
+            try {
+                message = codec.decode(Arrays.copyOfRange(frames, at + 1, end));
+            } catch (MalformedException _) {
+                return;
+            }
+            byte[] sentOn = frame(new Codec(), message);
+            assertArrayEquals(sentOn, frame(new Codec(), new Codec().decode(sentOn)));
+            at = end;
+        }
+    }
+
+    private static byte[] link(Message... messages) {
+        var codec = new Codec();
+        var out = new ByteArrayOutputStream();
+        for (Message message : messages) {
+            byte[] frame = frame(codec, message);
+            out.write(frame.length);
+            out.writeBytes(frame);
+        }
+        return out.toByteArray();
+    }
+
+    private static byte[] frame(Codec codec, Message message) {
+        var out = new ByteArrayOutputStream();
+        Arrays.stream(codec.encode(message)).forEach(out::writeBytes);
+        return out.toByteArray();
+    }
+}
