@@ -8,3 +8,4 @@
 | In a quiet fleet a wiped depot turned down each peer's snapshot, in the hope of a delta from another | the simulator: no convergence in 3 of 6,000 seeds | a depot sends its map again when the peer falls below its cutoff |
 | An offline train gave no hint why: failed dials were neither logged nor in its status | starting a revoked train during the runbook drill | each down link carries `down_reason` |
 | "Falls off the log in" counted from the retention alone, so it was hours too hopeful for a size-bound log or a train that left while behind | reading the fleet view's source of figures | `Reach` allows for both |
+| While a dead root's link timed out, depots grafted links into loops: 5% of a minute's writes arrived twice, and some waited 7 s | the simulator's named case for a lost root | a silent parent is bypassed after 2.5 s, and nothing is grafted meanwhile: no duplicates |

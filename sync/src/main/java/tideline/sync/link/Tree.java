@@ -18,6 +18,10 @@ final class Tree {
     /** How long a standby peer's writes get to arrive through the tree. */
     static final long GRAFT_MILLIS = 2_000;
 
+    /** Longer than the gap between two heartbeats. */
+    private static final long LATE_MILLIS = 1_800;
+
+    private static final long BYPASS_MILLIS = 2_500;
     private static final long REVIEW_MILLIS = 2_000;
     private static final long IDLE_MILLIS = 30_000;
 
@@ -51,7 +55,9 @@ final class Tree {
         if (context.nowMillis() >= reviewMillis) {
             prune(sessions);
         }
-        if (context.nowMillis() >= nextGraftMillis && !isFetchingBacklog) {
+        if (context.nowMillis() >= nextGraftMillis
+                && !isFetchingBacklog
+                && sessions.stream().noneMatch(Tree::isBeingBypassed)) {
             graft(sessions);
         }
         for (Session session : sessions) {
@@ -80,9 +86,28 @@ final class Tree {
                         earlier.add(session);
                     }
                 });
-        return earlier.isEmpty()
-                ? null
-                : earlier.get((earlier.size() - 1) / context.tuning().fanOut());
+        return answeringAncestor(earlier);
+    }
+
+    /** A parent that has fallen silent is bypassed well before its link is down, and the rest of the heap stays put. */
+    private @Nullable Session answeringAncestor(List<Session> earlier) {
+        for (int place = earlier.size(); place > 0; ) {
+            place = (place - 1) / context.tuning().fanOut();
+            if (answers(earlier.get(place))) {
+                return earlier.get(place);
+            }
+        }
+        return earlier.stream().filter(Tree::answers).findFirst().orElse(null);
+    }
+
+    private static boolean answers(Session session) {
+        return session.link().silentMillis() < BYPASS_MILLIS;
+    }
+
+    /** Grafts made while a depot's children are bypassing it would close loops, which bring every write twice. */
+    private static boolean isBeingBypassed(Session session) {
+        long silentMillis = session.link().silentMillis();
+        return session.isDepot() && silentMillis >= LATE_MILLIS && silentMillis < BYPASS_MILLIS + GRAFT_MILLIS;
     }
 
     private void graft(List<Session> sessions) {
