@@ -119,7 +119,6 @@ final class Fleet {
     /** The machine is lost for good. */
     void scrap(Machine machine) {
         machine.cutPower();
-        network.isolate(machine);
         machines.remove(machine);
     }
 
@@ -132,13 +131,18 @@ final class Fleet {
         Violation.unless(timeline.runUntil(goal, PATIENCE.toMillis()), "waited in vain:%n%s", this);
     }
 
-    /**
-     * Ends all faults. Within a minute, every replica must then show every write that any surviving disk holds, with
-     * the same records, and know that it is current.
-     */
+    /** Ends all faults, and requires convergence. */
     void converge() {
         network.heal();
         machines.forEach(Machine::repair);
+        requireConvergence();
+    }
+
+    /**
+     * Within a minute, every replica must show every write that any surviving disk holds, with the same records, and
+     * know that it is current.
+     */
+    void requireConvergence() {
         long deadline = nowMillis() + CONVERGENCE.toMillis();
         for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
             Violation.unless(nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), this);

@@ -21,7 +21,10 @@ final class Hearsay {
     private record Owed(WriteSet writes, long dueMillis, boolean needsStream, boolean vouches) {}
 
     private final Role peerRole;
+
+    /** In the order in which they fall due. */
     private final List<Owed> owed = new ArrayList<>();
+
     private long heardMillis;
     private boolean greeted;
     private boolean up;
@@ -95,12 +98,12 @@ final class Hearsay {
         });
     }
 
+    boolean isOverdue(long nowMillis) {
+        return !owed.isEmpty() && owed.getFirst().dueMillis() <= nowMillis;
+    }
+
     WriteSet overdue(long nowMillis) {
-        WriteSet overdue = WriteSet.EMPTY;
-        for (Owed debt : owed) {
-            overdue = debt.dueMillis() <= nowMillis ? overdue.plus(debt.writes()) : overdue;
-        }
-        return overdue;
+        return isOverdue(nowMillis) ? owed.getFirst().writes() : WriteSet.EMPTY;
     }
 
     private void lapse() {

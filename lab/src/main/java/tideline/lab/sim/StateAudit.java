@@ -55,9 +55,9 @@ final class StateAudit {
 
     private void checkCurrent(Hearsay link, WriteSet shown, long nowMillis) {
         Violation.unless(!link.streamsFromRestoringDepot(), "it says current while its depot is restoring");
-        if (!link.overdue(nowMillis).isEmpty()) {
-            ledger.requireWithin(link.overdue(nowMillis), shown, "it says current, but lacks overdue writes");
+        if (link.isOverdue(nowMillis)) {
             link.crossOff(shown);
+            ledger.requireWithin(link.overdue(nowMillis), shown, "it says current, but lacks overdue writes");
         }
     }
 }

@@ -1,0 +1,154 @@
+package tideline.lab.sim;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.record.Merge.LATEST;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Op;
+import tideline.sync.Event;
+import tideline.sync.host.Lane;
+
+/** A tag names one write for ever, and a replica belongs to one fleet, whatever is done to disks and clocks. */
+class IdentityTest extends Script {
+    private Machine depot;
+    private Machine train;
+
+    @BeforeEach
+    void addFleet() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(train, 5);
+        fleet.converge();
+    }
+
+    /** Active Directory's USN rollback, and Riak 679: a restored disk used its counters again. */
+    @RepeatedTest(SEEDS)
+    void aRestoredDiskThatWritesPastItsOldTickKeepsBothHistories() {
+        Machine.Image backup = train.backUp();
+        save(train, 10);
+        fleet.converge();
+
+        fleet.network().isolate(train);
+        train.restore(backup);
+        train.start();
+        save(train, 20);
+
+        finish();
+        assertEquals(35, train.shown().size());
+        assertEquals(2, depot.status().clockMapEntries(), "the clock has forked");
+        train.kill();
+        train.start();
+        save(train, 1);
+        finish();
+        assertEquals(1, depot.status().clockMapEntries(), "the next clock joins the fork");
+    }
+
+    /** Redis 4316: copies of one dump shared an identity. */
+    @RepeatedTest(SEEDS)
+    void aCloneAndItsOriginalCanBothWriteAndBothBeLinked() {
+        keepWriting(train, fleet.addClone(train));
+
+        fleet.runFor(ofSeconds(20));
+
+        finish();
+        fleet.requireRest();
+    }
+
+    /** Kafka's KIP-101 and KIP-279: after two quick failures, equal offsets named different records. */
+    @RepeatedTest(20)
+    void quickPowerCutsInTheMiddleOfCommitsNeverGiveATagTwoWrites() {
+        keepWriting(train, depot);
+
+        for (Machine victim : List.of(train, depot, train, depot)) {
+            victim.cutPowerAfter(fleet.random().nextInt(6));
+            fleet.runUntil(() -> !victim.isUp());
+            victim.start();
+        }
+
+        finish();
+    }
+
+    /** Qdrant 9759: after a restart the map was behind the log. */
+    @RepeatedTest(SEEDS)
+    void writesThatWereLoggedButNotAppliedAreShownAtTheNextStart() {
+        train.slowDown(Lane.APPLY, 1_000_000);
+        save(depot, 10);
+        fleet.runUntil(() -> train.held().size() == 15);
+        assertEquals(5, train.shown().size());
+
+        train.cutPower();
+        train.start();
+
+        assertEquals(15, train.shown().size());
+        save(train, 1);
+        finish();
+    }
+
+    /** Tarantool 1219: retiring a writer broke recovery. */
+    @RepeatedTest(SEEDS)
+    void aRetiredWritersLastWritesOutliveItAndEveryLogThatHeldThem() {
+        fleet.scrap(train);
+        fleet.runFor(BEYOND_RETENTION);
+        depot.cutPower();
+        depot.start();
+
+        Machine newcomer = fleet.addTrain("train-2", "depot-1");
+
+        finish();
+        assertEquals(5, newcomer.shown().size());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWallClockYearsAheadIsReportedAndLaterWritesStillWin() {
+        train.jumpWallClock(ofDays(3650).toMillis());
+        save(train, Op.PATCH, LATEST, "gauge", Field.of("mm", "1"));
+        runUntilCaughtUp(depot);
+
+        save(depot, Op.PATCH, LATEST, "gauge", Field.of("mm", "2"));
+
+        finish();
+        assertEquals(List.of(Field.of("mm", "2")), read(train, "gauge").body());
+        assertTrue(wasReported(Event.StampsAhead.class));
+        assertTrue(depot.status().stampsAheadMillis() > ofDays(3649).toMillis());
+    }
+
+    @RepeatedTest(SEEDS)
+    void anotherFleetsTrainIsRefusedAndItsRetriesCostLittle() {
+        Machine foreignDepot = fleet.addDepot("foreign-depot");
+        Machine stranger = fleet.addTrain("stranger", "foreign-depot", "depot-1");
+        fleet.network().separate(stranger, depot);
+        fleet.runFor(ofSeconds(5));
+        save(stranger, 7);
+        fleet.runUntil(() -> foreignDepot.held().size() == 7);
+        fleet.scrap(foreignDepot);
+        fleet.scrap(train);
+        long bytesBefore = depot.status().received().bytes();
+
+        fleet.network().heal();
+        fleet.runFor(ofSeconds(100));
+
+        assertTrue(wasReported(Event.Refused.class));
+        assertEquals(List.of(5, 7), List.of(depot.held().size(), stranger.held().size()));
+        assertTrue(depot.status().received().bytes() - bytesBefore < 5_000);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedLoneDepotThatHasTakenWritesIsStillLetBackIntoItsFleet() {
+        fleet.network().isolate(train);
+        depot.restore(Machine.Image.blank());
+        depot.start();
+        save(depot, 3);
+
+        finish();
+        assertFalse(wasReported(Event.Refused.class));
+        assertEquals(8, depot.shown().size());
+    }
+}

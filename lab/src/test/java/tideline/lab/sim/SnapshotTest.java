@@ -1,0 +1,152 @@
+package tideline.lab.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.record.Merge.KEEP;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Op;
+import tideline.sync.wire.Message;
+
+class SnapshotTest extends Script {
+    private Machine depot;
+    private Machine train;
+
+    /** Qdrant 7787: live writes raised the map during a transfer that was then aborted. Qdrant 8104: a skewed map. */
+    @RepeatedTest(SEEDS)
+    void aSnapshotAbortedAgainAndAgainUnderWritesLeavesNoHole() {
+        returnTooLate();
+        fleet.network().setRoute(depot, train, Route.slow(20));
+
+        for (int abort = 0; abort < 6; abort++) {
+            runUntilReceived(train, 1 + fleet.random().nextInt(8), Message.Chunk.class::isInstance);
+            Machine victim = abort % 2 == 0 ? train : depot;
+            victim.cutPower();
+            victim.start();
+        }
+
+        finish();
+        assertEquals(1, snapshotsInstalled());
+    }
+
+    /** Redis: writes during the copy overflow the buffer, and it starts again for ever. */
+    @RepeatedTest(SEEDS)
+    void aSnapshotSlowerThanTheRetentionAndCutTenTimesIsMadeOnceAndFinishes() {
+        fleet.clients().use(200, 1000);
+        returnTooLate();
+        writeEvery(ofSeconds(4));
+        fleet.network().setRoute(depot, train, Route.slow(1));
+        long startedMillis = fleet.nowMillis();
+
+        for (int cut = 0; cut < 10; cut++) {
+            runUntilReceived(train, 6, Message.Chunk.class::isInstance);
+            List.copyOf(train.sockets()).forEach(Socket::reset);
+        }
+        runUntilCaughtUp(train);
+
+        assertTrue(fleet.nowMillis() - startedMillis > BEYOND_RETENTION.toMillis());
+        finish();
+        assertEquals(1, snapshotsInstalled());
+        assertEquals(1, depot.status().sent().snapshots());
+        assertEquals(10, depot.status().sent().resumedSnapshots());
+    }
+
+    /** Qdrant 8346: a replica that was seeded by a snapshot offered deltas that its log did not have. */
+    @RepeatedTest(SEEDS)
+    void aDepotSeededByASnapshotServesDeltasOnlyFromItsCutoffOn() {
+        List<Machine> depots = addDepots(3);
+        Machine source = depots.get(0);
+        Machine seeded = depots.get(2);
+        List<Machine> trains = new ArrayList<>();
+        for (String name : List.of("below", "at", "above")) {
+            trains.add(fleet.addTrain(name, "depot-1", "depot-3"));
+        }
+        fleet.converge();
+        trains.forEach(each -> fleet.network().separate(each, seeded));
+        Runnable exit = fleet.network().isolate(seeded);
+        save(source, 10);
+        strand(trains.get(0));
+        save(source, 1);
+        strand(trains.get(1));
+        fleet.runFor(BEYOND_RETENTION);
+        exit.run();
+        runUntilCaughtUp(seeded);
+        save(source, 1);
+        strand(trains.get(2));
+        save(source, 1);
+        runUntilCaughtUp(seeded);
+
+        fleet.scrap(source);
+
+        finish();
+        assertEquals(1, seeded.status().received().snapshots());
+        assertEquals(
+                List.of(1L, 0L, 0L),
+                trains.stream()
+                        .map(each -> each.status().received().snapshots())
+                        .toList());
+    }
+
+    /** Active Directory and Ditto: deleted records came back from a replica that had been away too long. */
+    @RepeatedTest(SEEDS)
+    void aLongAbsenceNeitherRevivesADeletedRecordNorEatsARecreatedOne() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(train, Op.PUT, KEEP, "deleted", Field.of("v", "1"));
+        save(train, Op.PUT, KEEP, "recreated", Field.of("v", "1"));
+        fleet.converge();
+
+        fleet.network().isolate(train);
+        save(train, Op.DELETE, KEEP, "recreated");
+        save(depot, Op.DELETE, KEEP, "deleted");
+        save(depot, Op.DELETE, KEEP, "recreated");
+        fleet.runFor(BEYOND_RETENTION);
+        save(depot, Op.PUT, KEEP, "recreated", Field.of("v", "2"));
+
+        finish();
+        assertEquals(1, snapshotsInstalled());
+        assertNull(read(train, "deleted"));
+        assertEquals(List.of(Field.of("v", "2")), read(train, "recreated").body());
+    }
+
+    @RepeatedTest(SEEDS)
+    void trainsThatReturnTogetherShareOneSnapshot() {
+        depot = addDepotWithWitness();
+        Machine[] trains = new Machine[8];
+        Arrays.setAll(trains, i -> fleet.addTrain("train-" + i, "depot-1"));
+        keepWriting(depot);
+        fleet.runFor(ofSeconds(5));
+        List<Long> offered = new ArrayList<>();
+        fleet.network().eavesdrop((_, _, message) -> {
+            if (message instanceof Message.Offer offer) {
+                offered.add(offer.snapshotId());
+            }
+        });
+
+        keepInTunnel(BEYOND_RETENTION, trains);
+
+        finish();
+        assertEquals(8, snapshotsInstalled());
+        assertEquals(1, offered.stream().distinct().count());
+    }
+
+    private void returnTooLate() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        keepWriting(depot, train);
+        fleet.runFor(ofSeconds(5));
+        keepInTunnel(BEYOND_RETENTION, train);
+    }
+
+    private void strand(Machine train) {
+        runUntilCaughtUp(train);
+        fleet.network().isolate(train);
+    }
+}

@@ -1,0 +1,163 @@
+package tideline.lab.sim;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
+import tideline.sync.Event;
+
+/** The log is being cut while a delta reads it. The end is an exact delta, or a refusal and a snapshot: never a hole. */
+class TruncationRaceTest extends Script {
+    private Machine depot;
+    private Machine train;
+
+    @RepeatedTest(SEEDS)
+    void aSlowReaderGetsItsDeltaThoughItTakesLongerThanTheRetention() {
+        returnJustInTime();
+        long startedMillis = fleet.nowMillis();
+
+        runUntilCaughtUp(train);
+
+        assertTrue(fleet.nowMillis() - startedMillis > RETENTION.toMillis());
+        finishByDelta();
+        assertEquals(0, train.status().received().duplicates());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aReaderThatStallsForLessThanItsLeaseGetsItsDelta() {
+        returnJustInTime();
+
+        train.loop().pause();
+        fleet.runFor(ofSeconds(50));
+        train.loop().resume();
+
+        finishByDelta();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aReaderThatStallsForLongerLosesItsLeaseAndTakesASnapshot() {
+        returnJustInTime();
+
+        train.loop().pause();
+        fleet.runFor(ofSeconds(90));
+
+        assertEquals(0, depot.status().log().leases());
+        finish();
+        assertEquals(1, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void readersStillQueuedForAdmissionKeepTheirPlaceInTheLog() {
+        depot = addDepotWithWitness();
+        List<Machine> trains = List.of(
+                fleet.addTrain("train-1", "depot-1"),
+                fleet.addTrain("train-2", "depot-1"),
+                fleet.addTrain("train-3", "depot-1"));
+        fleet.converge();
+        buildBacklogFor(trains.toArray(Machine[]::new));
+
+        fleet.runFor(ofSeconds(12));
+
+        assertEquals(1, trains.stream().filter(each -> each.held().size() > 0).count(), "one slot, so one is served");
+        trains.forEach(this::runUntilCaughtUp);
+        finishByDelta();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLeaseOutlivesAPowerCutAtTheSource() {
+        returnJustInTime();
+
+        depot.cutPower();
+        fleet.runFor(ofSeconds(20));
+        depot.start();
+        runUntilCaughtUp(train);
+
+        finishByDelta();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFullDiskBreaksTheLeaseAndTheReaderTakesASnapshot() {
+        returnJustInTime();
+
+        depot.leaveRoomFor(0);
+        fleet.clients().use(60, 1000);
+        keepWriting(depot);
+        fleet.runUntil(() -> wasReported(Event.LeaseBroken.class));
+
+        finish();
+        assertEquals(1, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aPeerFarAheadOnOneWriterAndBehindOnAnotherGetsAndGivesADelta() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        keepWriting(depot, train);
+        fleet.runFor(BEYOND_RETENTION);
+
+        finish();
+        keepWriting(train);
+        Runnable exit = fleet.network().isolate(train);
+        fleet.runFor(BEYOND_RETENTION);
+        save(depot, 20);
+        fleet.runFor(RETENTION.minusSeconds(5));
+        exit.run();
+
+        finishByDelta();
+    }
+
+    @RepeatedTest(1)
+    void fiveHoursAndFiftyEightMinutesIsStillADelta() {
+        fleet.limitLogs(new LogLimits(ofHours(6).toMillis(), 1 << 30, 1_000));
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.clients().use(60, 1000);
+        writeEvery(ofSeconds(10));
+        keepWriting(depot, train);
+        fleet.runFor(ofMinutes(10));
+
+        Runnable exit = fleet.network().isolate(train);
+        fleet.runFor(ofMinutes(58));
+        keepWriting();
+        // The hours pass sooner with only the depot running.
+        List.of(train, fleet.at("witness")).forEach(Machine::kill);
+        fleet.runFor(ofHours(5));
+        train.start();
+        exit.run();
+        fleet.network().setRoute(depot, train, Route.slow(1));
+        runUntilCaughtUp(train);
+
+        finishByDelta();
+    }
+
+    /** Leaves a train at the start of a long delta, whose first writes are about to expire. */
+    private void returnJustInTime() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        buildBacklogFor(train);
+        runUntilMidDelta(train);
+    }
+
+    private void buildBacklogFor(Machine... trains) {
+        fleet.clients().use(60, 1000);
+        keepWriting(depot);
+        keepInTunnel(RETENTION.minusSeconds(4), trains);
+        keepWriting();
+        for (Machine each : trains) {
+            fleet.network().setRoute(depot, each, Route.slow(1));
+        }
+    }
+
+    private void finishByDelta() {
+        finish();
+        assertEquals(0, snapshotsInstalled());
+        fleet.runFor(ofSeconds(2));
+        assertTrue(depot.process().log().extent().start() > 0, "the log was due to be cut");
+    }
+}
