@@ -21,7 +21,7 @@ final class Template {
         Longs parts = new Longs(2);
         int start = Slice.offset(slice);
         for (int at = start; at < Slice.end(slice); at++) {
-            if (text[at] == DECIMAL || text[at] == HEX) {
+            if (isMark(text[at])) {
                 parts.add(Slice.of(start, at - start));
                 start = at + 1;
                 MalformedException.unless(parts.size() <= MAX_HOLES, "too many holes");
@@ -29,6 +29,10 @@ final class Template {
         }
         parts.add(Slice.of(start, Slice.end(slice) - start));
         literals = parts.toArray();
+    }
+
+    static boolean isMark(byte character) {
+        return character == DECIMAL || character == HEX;
     }
 
     int holeCount() {

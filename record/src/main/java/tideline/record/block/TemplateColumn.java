@@ -24,7 +24,7 @@ final class TemplateColumn {
         for (int i = 0; i < values.length; i++) {
             firstHoles[i] = cutter.numbers.size();
             templateOf[i] = cutter.cut(values[i]);
-            if (cutter.templates.size() > Math.min(PATIENCE + i / 2, values.length / 2)) {
+            if (templateOf[i] < 0 || cutter.templates.size() > Math.min(PATIENCE + i / 2, values.length / 2)) {
                 return false;
             }
         }

@@ -42,7 +42,7 @@ final class TemplateCutter {
         this.widths = new ByteWriter(valueCount);
     }
 
-    /** Returns the number of the value's template. */
+    /** Returns the number of the value's template, or -1 if it is not text and has a byte that marks holes. */
     int cut(long value) {
         int end = Slice.end(value);
         int holeLimit = numbers.size() + Template.MAX_HOLES;
@@ -52,6 +52,8 @@ final class TemplateCutter {
                 at = cutUuid(at);
             } else if (Syntax.isDigit(text[at]) && numbers.size() < holeLimit) {
                 at = cutDecimal(at, Math.min(end, at + Digits.MAX_WIDTH));
+            } else if (Template.isMark(text[at])) {
+                return -1;
             } else {
                 templateText[cutEnd++] = text[at++];
             }
