@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             SteadyBench.class,
             LocalWritesBench.class,
             ResidueBench.class,
+            BlocksBench.class,
             TarantoolBench.class
         })
 public final class BenchCommand {}
