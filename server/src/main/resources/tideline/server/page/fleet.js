@@ -6,6 +6,7 @@ import { count, duration } from "./format.js";
 
 const MOST_ROWS = 50;
 const MOSAIC_FROM_REPLICAS = 25;
+const LARGE_SQUARES_BELOW_REPLICAS = 300;
 const SOON_SECONDS = 1800;
 
 /** Most urgent first. */
@@ -45,7 +46,7 @@ function linked(link) {
   return {
     name: link.peer,
     standing: current ? "current" : "behind",
-    detail: current ? (link.streaming ? "" : "standing by") : `${link.peer_verdict ?? "connecting"}${timeLeft}`,
+    detail: current ? (link.streaming ? "" : "standing by") : `by ${link.peer_verdict === "below-cutoff" ? "snapshot" : "delta"}${timeLeft}`,
     silentSeconds: link.silent_millis / 1000,
     lacks: link.peer_missing_writes,
     unsafe: link.peer_unsent_writes,
@@ -98,6 +99,7 @@ function byUrgency(a, b) {
 /** Reuses the squares, so that a tooltip outlives the next refresh. */
 function drawMosaic(matches) {
   const mosaic = byId("mosaic");
+  mosaic.className = replicas.length < LARGE_SQUARES_BELOW_REPLICAS ? "few" : "";
   mosaic.hidden = replicas.length < MOSAIC_FROM_REPLICAS;
   if (mosaic.childElementCount !== replicas.length) mosaic.replaceChildren(...replicas.map(() => element("i", {})));
   [...mosaic.children].forEach((square, index) => {

@@ -12,8 +12,8 @@ const STATES = {
 
 const CLOCK_TOLERANCE_MILLIS = 60_000;
 
-/** The largest backlog seen in each direction since it was last empty: the length of its bar. */
-const peaks = { receiving: 0, sending: 0 };
+/** Each direction's backlog since it was last empty: its largest size, and when it last had that size anew. */
+const backlogs = { receiving: { peak: 0, since: 0 }, sending: { peak: 0, since: 0 } };
 
 const largest = (links, field) => links.reduce((most, link) => Math.max(most, link[field] ?? 0), 0);
 
@@ -69,8 +69,7 @@ function warnings(status) {
 }
 
 function showTransfer(direction, title, { writes, eta, links, unknown }) {
-  peaks[direction] = writes && Math.max(peaks[direction], writes);
-  const { tone, amount, outlook, done } = describe(writes, eta, links.length > 0, unknown, peaks[direction]);
+  const { tone, amount, outlook, done } = describe(writes, eta, links.length > 0, unknown, shareDone(backlogs[direction], writes, eta));
   const bar = element("div", {});
   bar.style.width = `${100 * done}%`;
   byId(direction).className = `transfer ${tone}`;
@@ -82,11 +81,19 @@ function showTransfer(direction, title, { writes, eta, links, unknown }) {
   );
 }
 
-function describe(writes, eta, linked, unknown, peak) {
+function shareDone(backlog, writes, eta) {
+  if (!writes || writes > backlog.peak) Object.assign(backlog, { peak: writes, since: performance.now() });
+  if (writes < backlog.peak) return 1 - writes / backlog.peak;
+  // A snapshot's writes all count at its end, so until then only the time shows progress.
+  const seconds = (performance.now() - backlog.since) / 1000;
+  return eta ? seconds / (seconds + eta) : 0;
+}
+
+function describe(writes, eta, linked, unknown, done) {
   if (!writes && !unknown) return { tone: "good", amount: "Nothing", outlook: "No writes are waiting", done: 1 };
   const amount = writes ? counted(writes, "write") : "Not known yet";
   if (!linked) return { tone: "idle", amount, outlook: "Waiting for a link", done: 0 };
-  return { tone: "busy", amount, outlook: eta ? `About ${duration(eta)} left` : "Under way", done: writes && 1 - writes / peak };
+  return { tone: "busy", amount, outlook: eta ? `About ${duration(eta)} left` : "Under way", done };
 }
 
 function showFigures({ unsent_writes, received, sent, log, clock_map_entries }) {
