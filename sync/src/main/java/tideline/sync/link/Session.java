@@ -201,6 +201,7 @@ final class Session implements Inbound.Link {
 
     @Override
     public void counted(long freshWrites, long duplicates) {
+        outbound.noteLoggedFromPeer(freshWrites);
         tally.count(freshWrites, duplicates, context.nowMillis());
     }
 

@@ -47,6 +47,7 @@ final class DeltaSender implements Transfer {
     private long confirmedThrough;
     private long confirmedMillis;
     private long unconfirmedBacklog;
+    private long loggedFromPeer;
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean lagging;
     private boolean reading;
@@ -79,6 +80,11 @@ final class DeltaSender implements Transfer {
     void credit(Consumer<Coverage> credit) {
         credits.add(credit);
         applyCredits();
+    }
+
+    /** The log has grown by writes that need not go back, unless a feed that is shared by all trains echoes them. */
+    void noteLoggedFromPeer(long writes) {
+        loggedFromPeer += followsFeed ? 0 : writes;
     }
 
     /** A heartbeat is about to name this position, and the peer must hear when it has all that comes before. */
@@ -144,7 +150,8 @@ final class DeltaSender implements Transfer {
         long end = context.log().extent().end();
         return window.isEmpty() && position >= end
                 ? 0
-                : Math.clamp(unconfirmedBacklog + end - verdictEnd, 0, Math.max(0, end - confirmedThrough));
+                : Math.clamp(
+                        unconfirmedBacklog + end - verdictEnd - loggedFromPeer, 0, Math.max(0, end - confirmedThrough));
     }
 
     @Override

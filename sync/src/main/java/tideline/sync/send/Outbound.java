@@ -146,6 +146,12 @@ public final class Outbound {
         return verdict;
     }
 
+    public void noteLoggedFromPeer(long writes) {
+        if (transfer instanceof DeltaSender delta) {
+            delta.noteLoggedFromPeer(writes);
+        }
+    }
+
     public long missingWrites() {
         return transfer == null ? 0 : transfer.missingWrites();
     }
