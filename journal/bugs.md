@@ -11,3 +11,4 @@
 | While a dead root's link timed out, depots grafted links into loops: 5% of a minute's writes arrived twice, and some waited 7 s | the simulator's named case for a lost root | a silent parent is bypassed after 2.5 s, and nothing is grafted meanwhile: no duplicates |
 | A block was closed only after the write that overfilled it, so bodies of very long or very many names could make one that readers refuse. | Reading the writer's limits against the reader's. | A write is weighed before it goes in, and a lone giant is read back. `BlocksTest.bodiesThatAreAllNamesFit`. |
 | A train that was catching up counted its download as writes still to send, with minutes left | looking at the page of a real train on a slow link | the sender leaves out what it logged from that peer |
+| One flipped bit in a record type in RocksDB's manifest made `open` spin for ever | `FlippedBitsTest`, at 150 flips a file | check the record types first, and treat a bad one as damage |

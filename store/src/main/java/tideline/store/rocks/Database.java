@@ -32,6 +32,7 @@ public final class Database implements AutoCloseable {
 
     public static Database open(Path folder) {
         RocksDB.loadLibrary();
+        Manifest.check(folder);
         Path stagingFolder = folder.resolve("staging");
         Tuning tuning = new Tuning();
         try {
@@ -43,9 +44,28 @@ public final class Database implements AutoCloseable {
             return database;
         } catch (RocksDBException e) {
             tuning.close();
-            throw Failures.of(e);
+            throw Failures.ofOpening(e);
         } catch (IOException e) {
             throw Failures.of(e);
+        }
+    }
+
+    /** For reading only, once every block of every file has passed its checksum. Writes nothing to the folder. */
+    public static Database openVerified(Path folder) {
+        RocksDB.loadLibrary();
+        Manifest.check(folder);
+        Tuning tuning = new Tuning();
+        RocksDB db = null;
+        try {
+            db = RocksDB.openReadOnly(tuning.options().setCreateIfMissing(false), folder.toString());
+            db.verifyChecksum();
+            return new Database(tuning, db, folder.resolve("staging"));
+        } catch (RocksDBException e) {
+            if (db != null) {
+                db.close();
+            }
+            tuning.close();
+            throw Failures.ofOpening(e);
         }
     }
 
