@@ -15,6 +15,7 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tideline.cli.data.BackupCommand;
 import tideline.cli.data.ConflictsCommand;
 import tideline.cli.data.ExportCommand;
 import tideline.cli.data.GetCommand;
@@ -22,8 +23,14 @@ import tideline.cli.data.ImportCommand;
 import tideline.cli.data.ScanCommand;
 import tideline.cli.data.StatusCommand;
 import tideline.cli.data.WriteCommand;
+import tideline.cli.folder.RestoreCommand;
+import tideline.cli.folder.SalvageCommand;
+import tideline.cli.folder.VerifyCommand;
 import tideline.cli.serve.CertsCommand;
 import tideline.cli.serve.ServeCommand;
+import tideline.log.LogDamagedException;
+import tideline.log.UnknownFormatException;
+import tideline.record.DiskFullException;
 import tideline.server.StartupException;
 import tideline.server.Units;
 
@@ -53,7 +60,11 @@ public final class Main {
             ScanCommand.class,
             ConflictsCommand.class,
             ImportCommand.class,
-            ExportCommand.class);
+            ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            VerifyCommand.class,
+            SalvageCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -105,6 +116,9 @@ public final class Main {
                     UncheckedIOException _,
                     GeneralSecurityException _,
                     StartupException _,
+                    DiskFullException _,
+                    LogDamagedException _,
+                    UnknownFormatException _,
                     IllegalArgumentException _ ->
                 Objects.requireNonNullElseGet(failure.getMessage(), failure::toString);
             default -> throw failure;

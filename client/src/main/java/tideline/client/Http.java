@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -68,6 +69,19 @@ final class Http implements AutoCloseable {
             }
         }
         return lines;
+    }
+
+    InputStream download(Target target) {
+        var response = send(request(target, Wait.NONE), BodyHandlers.ofInputStream());
+        InputStream body = new Download(response.body(), endpoint);
+        if (response.statusCode() == 200) {
+            return body;
+        }
+        try (body) {
+            throw refusal(response.statusCode(), new String(body.readNBytes(1 << 16), StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new NoAnswer(endpoint, e);
+        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package tideline.client;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -79,6 +80,11 @@ public final class Tideline implements AutoCloseable {
     /** The writes that this replica shows after {@code cursor}, or from now on if that is null. */
     public ChangeFeed changes(@Nullable String cursor) {
         return ChangeFeed.open(http, cursor);
+    }
+
+    /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
+    public InputStream backup() {
+        return http.download(Target.of("backup"));
     }
 
     public Digest digest() {

@@ -51,6 +51,11 @@ public final class Lineage {
         return ordinalOf(clock) >= 0;
     }
 
+    /** Whether it knows every head, and so all their ancestors. */
+    public boolean knows(ClockMap map) {
+        return map.heads().stream().allMatch(head -> knows(head.clock()));
+    }
+
     public synchronized @Nullable Clock find(long clock) {
         int ordinal = ordinalOf(clock);
         return ordinal < 0 ? null : get(ordinal);

@@ -40,6 +40,11 @@ public record LogInspection(Extent extent, List<String> problems) {
         return new LogInspection(index.extent(), problems);
     }
 
+    /** Fills the lineage, and reads no more than a start would. */
+    public static Extent extentOf(Disk disk, Lineage lineage) {
+        return new Recovery(disk, lineage).inspect().extent();
+    }
+
     private static void check(BlockCursor cursor, Segment segment, ClockMap installed, Lineage lineage) {
         Coverage logged = new Coverage(lineage, segment.head().checkpoint());
         while (cursor.hasNext()) {

@@ -123,7 +123,7 @@ final class Recovery {
     }
 
     private void requireKnown(ClockMap checkpoint) {
-        if (!checkpoint.heads().stream().allMatch(head -> lineage.knows(head.clock()))) {
+        if (!lineage.knows(checkpoint)) {
             throw new LogDamagedException("the lineage lacks clocks that the log names");
         }
     }

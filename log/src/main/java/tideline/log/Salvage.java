@@ -3,7 +3,7 @@ package tideline.log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
@@ -57,11 +57,8 @@ public final class Salvage {
         return segments.isEmpty();
     }
 
-    /** Gives the log that replaces this one as much of the lineage as can be read, unless that log has begun. */
+    /** Gives the log that replaces this one as much of the lineage as can be read. It must not have begun. */
     public void passLineageTo(Disk successor) {
-        if (Log.exists(successor)) {
-            return;
-        }
         Lineage lineage = new Lineage();
         try (Disk.File file = disk.openToRead(LineageFile.NAME)) {
             if (file != null) {
@@ -79,12 +76,10 @@ public final class Salvage {
     }
 
     /** Every readable block with a write that is not held, whether or not it could follow on. */
-    public void forEachUnplaced(Coverage held, Consumer<Block> action) {
-        for (SegmentName name : segments) {
-            remainsOf(name).blocks().stream()
-                    .filter(block -> !held.covers(block.spans()))
-                    .forEach(action);
-        }
+    public Stream<Block> unplaced(Coverage held) {
+        return segments.stream()
+                .flatMap(name -> remainsOf(name).blocks().stream())
+                .filter(block -> !held.covers(block.spans()));
     }
 
     private void dropHeld(Coverage held) {

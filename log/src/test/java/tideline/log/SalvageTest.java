@@ -58,8 +58,7 @@ class SalvageTest {
         }
         assertEquals(List.of(), salvage.next(held, true));
 
-        List<Block> unplaced = new ArrayList<>();
-        salvage.forEachUnplaced(history.heldAt(10), unplaced::add);
+        List<Block> unplaced = salvage.unplaced(history.heldAt(10)).toList();
         assertEquals(history.tags(11, 30), tagsOf(unplaced));
     }
 
@@ -70,8 +69,7 @@ class SalvageTest {
         disk.open(SEGMENT).truncate(log.extent().sizeBytes());
         disk.open(SEGMENT).write(offset, new byte[40]);
 
-        List<Block> unplaced = new ArrayList<>();
-        new Salvage(disk).forEachUnplaced(history.heldAt(0), unplaced::add);
+        List<Block> unplaced = new Salvage(disk).unplaced(history.heldAt(0)).toList();
         assertEquals(history.tags(0, 30), tagsOf(unplaced));
     }
 

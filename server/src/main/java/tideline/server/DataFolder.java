@@ -12,9 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import tideline.server.disk.Quarantine;
+import tideline.server.disk.Reserve;
+import tideline.server.disk.Trees;
 
 /**
  * A replica's folder, locked against other processes for as long as this is open.
@@ -23,7 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * replica.properties   the folder's format version, and the name of the replica that owns it
  * lock                 empty; the operating system frees the lock when its holder dies
  * runs                 where in the log each recent start began, for the change feed
+ * reserve              room for the next start, should the disk fill
  * log/  store/
+ * salvage/             only after damage: what was set aside
  * </pre>
  */
 public final class DataFolder implements Closeable {
@@ -88,6 +94,21 @@ public final class DataFolder implements Closeable {
 
     public Path store() {
         return path.resolve("store");
+    }
+
+    public Quarantine quarantine() {
+        return new Quarantine(path.resolve("salvage"));
+    }
+
+    /** Undoes the setting up of a new folder. */
+    public void erase() throws IOException {
+        for (Path part : List.of(store(), log(), path.resolve(IDENTITY), path.resolve("lock"))) {
+            Trees.delete(part);
+        }
+    }
+
+    Reserve reserve() {
+        return new Reserve(path);
     }
 
     Path runs() {

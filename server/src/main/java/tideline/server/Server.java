@@ -19,6 +19,7 @@ import tideline.server.api.Api;
 import tideline.server.api.Metrics;
 import tideline.server.api.Node;
 import tideline.server.api.Runs;
+import tideline.server.disk.Quarantine;
 import tideline.server.http.HttpService;
 import tideline.server.net.Address;
 import tideline.server.net.SocketNetwork;
@@ -26,6 +27,7 @@ import tideline.server.net.Sockets;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.StoreDamagedException;
 import tideline.sync.Replica;
+import tideline.sync.State;
 import tideline.sync.host.Host;
 import tideline.sync.host.Lane;
 
@@ -41,6 +43,7 @@ public final class Server implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final ThreadedLoop loop = new ThreadedLoop(failure::complete);
     private final Closer resources;
+    private final DataFolder folder;
     private final Guard guard;
     private final SocketNetwork network;
     private final Replica replica;
@@ -76,8 +79,8 @@ public final class Server implements AutoCloseable {
         this.config = config;
         this.resources = resources;
         guard = new Guard(config);
-        DataFolder folder =
-                resources.add(DataFolder.open(config.data(), config.replica().name()));
+        folder = resources.add(DataFolder.open(config.data(), config.replica().name()));
+        folder.reserve().releaseIfNeeded();
         network = resources.add(
                 new SocketNetwork(loop, guard.credentials(), config.security().confinesLinks()));
         StoredReplica stored = resources.add(StoredReplica.open(
@@ -88,6 +91,7 @@ public final class Server implements AutoCloseable {
                 folder.runs(),
                 random.nextLong(),
                 stored.storage().log().extent().end());
+        folder.reserve().refill();
         http = new HttpService(
                 new Api(node, runs, guard::tokens, new Metrics(this::vitals)),
                 MAX_CLIENT_CONNECTIONS,
@@ -107,7 +111,7 @@ public final class Server implements AutoCloseable {
         return config.listen() == null || peerPort == null ? null : boundAddress(config.listen(), peerPort);
     }
 
-    /** Blocks until a broken invariant or a failed disk has stopped the replica. The process should then end. */
+    /** Blocks until a broken invariant or a failed disk has stopped the replica. */
     public Throwable awaitFailure() {
         return failure.join();
     }
@@ -115,17 +119,27 @@ public final class Server implements AutoCloseable {
     /** Answers the requests under way, and then stops. */
     @Override
     public void close() {
+        close(GRACE);
+    }
+
+    /** Stops so that the next start rebuilds the store. That start needs the folder, so this waits longer for it. */
+    void closeCondemningStore() {
+        Quarantine.condemn(folder.store());
+        close(Duration.ofMinutes(1));
+    }
+
+    private void close(Duration patience) {
         try {
             clientPort.close().awaitUninterruptibly();
             node.beginShutdown();
             http.drain(GRACE);
             var stopped = CompletableFuture.runAsync(replica::stop, loop);
-            stopped.completeOnTimeout(null, GRACE.toMillis(), TimeUnit.MILLISECONDS)
+            stopped.completeOnTimeout(null, loop.isHalted() ? 0 : GRACE.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
-            boolean quiet = loop.halt(GRACE);
+            boolean quiet = loop.halt(patience);
             node.endShutdown();
             network.close();
-            if (quiet && http.awaitSilence(GRACE)) {
+            if (quiet && http.awaitSilence(patience)) {
                 resources.close();
             } else {
                 // Closing the store under a running thread would crash, and all that was saved is in the log.
@@ -139,6 +153,7 @@ public final class Server implements AutoCloseable {
     private void openDoors() {
         loop.execute(replica::start);
         loop.execute(this::watchFiles);
+        loop.execute(this::tidyUntilDone);
         if (peerPort != null) {
             peerPort.config().setAutoRead(true);
         }
@@ -157,6 +172,24 @@ public final class Server implements AutoCloseable {
             }
             loop.schedule(1_000, this::watchFiles);
         });
+    }
+
+    private void tidyUntilDone() {
+        loop.offload(Lane.UPKEEP, this::tidy, done -> {
+            if (!done) {
+                loop.schedule(1_000, this::tidyUntilDone);
+            }
+        });
+    }
+
+    /** Makes up the reserve, and deletes what was set aside once nothing more can be wanted of it. */
+    private boolean tidy() {
+        try {
+            boolean reserved = folder.reserve().refill();
+            return replica.state() != State.RESTORING && folder.quarantine().clearIfSpent() && reserved;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Metrics.Vitals vitals() {

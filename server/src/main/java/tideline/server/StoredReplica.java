@@ -1,30 +1,43 @@
 package tideline.server;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tideline.clock.Lineage;
+import tideline.log.ByteRepair;
 import tideline.log.FileDisk;
 import tideline.log.Log;
+import tideline.log.LogDamagedException;
 import tideline.log.LogLimits;
+import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
 import tideline.store.Store;
+import tideline.store.StoreDamagedException;
 import tideline.sync.Replica;
 import tideline.sync.Storage;
 import tideline.sync.host.Host;
 
 /** A replica, recovered from the log and the store in its data folder, and not yet started. */
 record StoredReplica(Replica replica, Storage storage) implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
+
+    /** Enough to repair the log and then set aside both parts. A disk that needs more spoils what it is given. */
+    private static final int MOST_MENDINGS = 4;
+
+    /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
     static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException {
-        var lineage = new Lineage();
-        var disk = new FileDisk(folder.log());
-        try (var opened = new Closer()) {
-            Log log = opened.add(
-                    Log.open(disk, lineage, LogLimits.of(config.logRetention().toMillis(), config.logMaxBytes())));
-            Store store = opened.add(RocksStore.open(folder.store(), lineage));
-            var storage = new Storage(disk, lineage, log, store);
-            var stored = new StoredReplica(Replica.open(config.replica(), host, storage), storage);
-            opened.keepOpen();
-            return stored;
+        for (int mendings = 0; mendings < MOST_MENDINGS; mendings++) {
+            try {
+                return openAsItIs(config, folder, host);
+            } catch (LogDamagedException damage) {
+                mendLog(folder, damage);
+            } catch (StoreDamagedException damage) {
+                LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
+                folder.quarantine().takeStore(folder.store());
+            }
         }
+        return openAsItIs(config, folder, host);
     }
 
     /** Nothing may be using the store: its native memory goes with it. */
@@ -32,8 +45,40 @@ record StoredReplica(Replica replica, Storage storage) implements AutoCloseable 
     public void close() {
         try (var closing = new Closer()) {
             closing.add(storage.log());
+            closing.add(storage.store());
             // Only so that the next start has nothing to replay.
-            closing.add(storage.store()).flush();
+            closing.add(storage.store()::flush);
+        }
+    }
+
+    private static StoredReplica openAsItIs(Config config, DataFolder folder, Host host) throws IOException {
+        if (Quarantine.isCondemned(folder.store())) {
+            throw new StoreDamagedException("a read found the store damaged");
+        }
+        var lineage = new Lineage();
+        var disk = new FileDisk(folder.log());
+        folder.quarantine().bequeath(disk);
+        try (var opened = new Closer()) {
+            Log log = opened.add(
+                    Log.open(disk, lineage, LogLimits.of(config.logRetention().toMillis(), config.logMaxBytes())));
+            Store store = opened.add(RocksStore.open(folder.store(), lineage));
+            var storage =
+                    new Storage(disk, lineage, log, store, folder.quarantine().logs());
+            var stored = new StoredReplica(Replica.open(config.replica(), host, storage), storage);
+            opened.keepOpen();
+            return stored;
+        }
+    }
+
+    private static void mendLog(DataFolder folder, LogDamagedException damage) throws IOException {
+        int repaired = ByteRepair.mend(new FileDisk(folder.log()));
+        if (repaired > 0) {
+            LOG.warn("{}; repaired {} wrong bytes, but check the disk", damage.getMessage(), repaired);
+        } else {
+            LOG.error("{}; setting the log aside, to take back what can be read", damage.getMessage());
+            // The new log gives the same positions to other writes.
+            Files.deleteIfExists(folder.runs());
+            folder.quarantine().takeLog(folder.log());
         }
     }
 }

@@ -29,7 +29,7 @@ public final class TestServer implements AutoCloseable {
     public static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    private final Server server;
+    private final Supervisor supervisor;
 
     public record Answer(int status, String text, HttpResponse<String> raw) {
         public JsonNode json() {
@@ -55,7 +55,8 @@ public final class TestServer implements AutoCloseable {
     }
 
     public TestServer(Config config) throws StartupException {
-        server = Server.start(config);
+        supervisor = new Supervisor(config);
+        Thread.ofVirtual().start(supervisor::awaitFailure);
     }
 
     public static TestServer depot(Path dir, String name) throws StartupException {
@@ -83,15 +84,15 @@ public final class TestServer implements AutoCloseable {
     }
 
     public Address httpAddress() {
-        return server.httpAddress();
+        return supervisor.server().httpAddress();
     }
 
     public String listenAddress() {
-        return server.listenAddress().toString();
+        return supervisor.server().listenAddress().toString();
     }
 
     public URI uri(String path) {
-        return URI.create("http://" + server.httpAddress() + path);
+        return URI.create("http://" + supervisor.server().httpAddress() + path);
     }
 
     public Answer get(String path) throws Exception {
@@ -114,6 +115,6 @@ public final class TestServer implements AutoCloseable {
 
     @Override
     public void close() {
-        server.close();
+        supervisor.close();
     }
 }

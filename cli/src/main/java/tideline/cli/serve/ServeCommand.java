@@ -19,6 +19,7 @@ import tideline.server.Config;
 import tideline.server.Names;
 import tideline.server.Server;
 import tideline.server.StartupException;
+import tideline.server.Supervisor;
 import tideline.server.Units;
 import tideline.server.net.Address;
 import tideline.sync.Role;
@@ -95,12 +96,13 @@ public final class ServeCommand implements Callable<Integer> {
         Config config = config();
         // A name that failed to resolve in a tunnel must be tried again the moment the link is back.
         Security.setProperty("networkaddress.cache.negative.ttl", "0");
-        Server server = Server.start(config);
+        var supervisor = new Supervisor(config);
+        Server server = supervisor.server();
         Logger log = LoggerFactory.getLogger(Server.class);
         Runtime runtime = Runtime.getRuntime();
         runtime.addShutdownHook(new Thread(() -> {
             log.info("stopping");
-            server.close();
+            supervisor.close();
             log.info("stopped");
             // Being asked to stop is no failure, whatever status the JVM gives to a signal.
             runtime.halt(0);
@@ -108,7 +110,7 @@ public final class ServeCommand implements Callable<Integer> {
         Address listening = server.listenAddress();
         System.out.println("ready name=" + name + " http=" + server.httpAddress()
                 + (listening == null ? "" : " listen=" + listening));
-        log.error("stopping at once; all that was acknowledged is in the log", server.awaitFailure());
+        log.error("stopping at once; all that was acknowledged is in the log", supervisor.awaitFailure());
         runtime.halt(1);
         return 1;
     }

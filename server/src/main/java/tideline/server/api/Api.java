@@ -1,5 +1,6 @@
 package tideline.server.api;
 
+import static tideline.server.api.Tokens.Access.ADMIN;
 import static tideline.server.api.Tokens.Access.PUBLIC;
 import static tideline.server.api.Tokens.Access.READ;
 import static tideline.server.api.Tokens.Access.WRITE;
@@ -10,12 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import tideline.record.DiskFullException;
 import tideline.record.Op;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.server.http.Target;
+import tideline.store.StoreDamagedException;
 import tideline.sync.State;
 
 /** The HTTP API: its routes, who may call each, and what every answer carries. */
@@ -51,6 +54,7 @@ public final class Api implements Handler {
                 Route.of("GET /v1/changes?collection&from&" + WAIT, READ, afterWaiting(changes::follow)),
                 Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(_ -> reports.clocks())),
                 Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(_ -> reports.status())),
+                Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(_ -> Backups.take(node))),
                 Route.of("GET /metrics", READ, _ -> reports.prometheus()),
                 Route.of("GET /health", PUBLIC, _ -> reports.health()),
                 Route.of("GET /openapi.json", PUBLIC, _ -> Pages.openApi()),
@@ -67,7 +71,7 @@ public final class Api implements Handler {
             tokens.get().admit(request, route.access());
             route.requireKnownParameters(call);
         }
-        Response response = route.action().answer(call);
+        Response response = answer(route, call);
         metrics.countAnswer(response.status());
         return response.headers().contains(STATE_HEADER) ? response : stamp(response, node.state());
     }
@@ -92,6 +96,30 @@ public final class Api implements Handler {
 
     static Response stamp(Response response, State state) {
         return response.header(STATE_HEADER, state.toString());
+    }
+
+    /** The disk can fail a call while it is handled, or later while its body is written. */
+    private Response answer(Route route, Call call) throws IOException {
+        try {
+            Response response = route.action().answer(call);
+            return new Response(response.status(), response.headers(), out -> {
+                try {
+                    response.body().writeTo(out);
+                } catch (StoreDamagedException | DiskFullException failure) {
+                    throw diskProblem(failure);
+                }
+            });
+        } catch (StoreDamagedException | DiskFullException failure) {
+            throw diskProblem(failure);
+        }
+    }
+
+    private Problem diskProblem(RuntimeException failure) {
+        if (failure instanceof DiskFullException) {
+            return new Problem(507, "The disk is full. Free some space, and try again.");
+        }
+        node.fail(failure);
+        return Problem.unavailable("The store is damaged, and is being rebuilt. Try again, or try another replica.");
     }
 
     private Route.Action afterWaiting(Route.Action action) {

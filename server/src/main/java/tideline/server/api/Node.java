@@ -49,6 +49,13 @@ public final class Node {
         cancellers.forEach(Runnable::run);
     }
 
+    /** Stops the replica, as if its own work had met the failure. */
+    void fail(RuntimeException failure) {
+        loop.execute(() -> {
+            throw failure;
+        });
+    }
+
     boolean isStopping() {
         return stopping;
     }

@@ -26,9 +26,11 @@ public record Memo(boolean restoring, Membership membership, List<String> met, C
     /** Null if it is missing or damaged. */
     public static @Nullable Memo load(Disk disk) {
         byte[] bytes = disk.readAll(FILE);
-        if (bytes == null) {
-            return null;
-        }
+        return bytes == null ? null : parse(bytes);
+    }
+
+    /** Null if the file's bytes are damaged. */
+    public static @Nullable Memo parse(byte[] bytes) {
         try {
             ByteReader in = new ByteReader(bytes);
             MalformedException.unless(in.fixedInt() == checksum(bytes, Integer.BYTES), "bad checksum");

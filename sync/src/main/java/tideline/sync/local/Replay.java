@@ -26,7 +26,7 @@ public final class Replay {
      */
     public static void run(Storage storage, long wallMillis) {
         ClockMap applied = storage.store().applied();
-        if (!applied.heads().stream().allMatch(head -> storage.lineage().knows(head.clock()))) {
+        if (!storage.lineage().knows(applied)) {
             throw new StoreDamagedException("the store holds writes whose lineage is lost");
         }
         if (!logged(storage).covers(applied)) {

@@ -1,0 +1,56 @@
+package tideline.cli.data;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tideline.client.Tideline;
+import tideline.log.FileDisk;
+import tideline.server.backup.BackupReader;
+
+@Command(name = "backup", description = "Saves a running replica as of one instant. Needs an admin token, if any.")
+public final class BackupCommand extends DataCommand {
+    @Parameters(paramLabel = "FILE", description = "Appears only once the backup is whole, checked and on disk.")
+    private Path file = Path.of("");
+
+    private record Result(String replica, String state, String file, long bytes) {}
+
+    @Override
+    Exit run(Tideline replica) throws IOException {
+        String state = replica.status().path("state").asText();
+        Path partial = Path.of(file + ".partial");
+        try {
+            String name = download(replica, partial);
+            Files.move(partial, file, ATOMIC_MOVE);
+            new FileDisk(Objects.requireNonNull(file.toAbsolutePath().getParent())).syncFolder();
+            long bytes = Files.size(file);
+            print(
+                    new Result(name, state, file.toString(), bytes),
+                    "saved %s, which is %s, to %s (%s)".formatted(name, state, file, Text.bytes(bytes)));
+            return Exit.DONE;
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    /** Returns the replica's name. */
+    private static String download(Tideline replica, Path to) throws IOException {
+        try (var copy = new FileOutputStream(to.toFile());
+                InputStream body = replica.backup();
+                var progress = Progress.ofBytes("saving", Progress.UNKNOWN)) {
+            var backup = new BackupReader(body, bytes -> {
+                copy.write(bytes);
+                progress.advance(bytes.length);
+            });
+            backup.readToEnd();
+            copy.getFD().sync();
+            return backup.header().replica();
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package tideline.cli.folder;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tideline.cli.data.Progress;
+import tideline.client.Json;
+import tideline.server.Names;
+import tideline.server.StartupException;
+import tideline.server.backup.BackupReader;
+import tideline.server.offline.Restore;
+
+@Command(
+        name = "restore",
+        sortOptions = false,
+        description = "Makes a data folder from a backup. Once it is served, its peers send what came since.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "What 'tideline backup' saved.")
+    private Path file = Path.of("");
+
+    @Option(names = "--data", paramLabel = "DIR", required = true, description = "A folder that is empty or absent.")
+    private Path data = Path.of("");
+
+    @Option(names = "--name", paramLabel = "NAME", description = "Seeds another replica. Default: the one saved.")
+    private @Nullable String name;
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    private record Result(String replica, String data, String taken) {}
+
+    @Override
+    public Integer call() throws IOException, StartupException {
+        Result result;
+        try (InputStream in = Files.newInputStream(file);
+                var progress = Progress.ofBytes("restoring", Files.size(file))) {
+            var backup = new BackupReader(in, bytes -> progress.advance(bytes.length));
+            String replica = name == null ? backup.header().replica() : Names.require("replica", name);
+            Restore.run(backup, data, replica);
+            result = new Result(
+                    replica,
+                    data.toString(),
+                    Instant.ofEpochMilli(backup.header().takenMillis()).toString());
+        }
+        System.out.println(
+                json
+                        ? Json.of(result)
+                        : "restored %s in %s, as of %s".formatted(result.replica(), result.data(), result.taken()));
+        return 0;
+    }
+}

@@ -1,0 +1,37 @@
+package tideline.cli.folder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tideline.server.DataFolder;
+import tideline.server.StartupException;
+import tideline.server.offline.UnplacedWrites;
+
+@Command(
+        name = "salvage",
+        description = {
+            "Prints the writes of a damaged log that the replica could not take back by itself.",
+            "That happens when they follow a write that was destroyed before any peer had it. Look them over,"
+                    + " give them to 'tideline import', and then delete DIR/salvage while the replica is stopped."
+        })
+public final class SalvageCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIR", description = "The data folder of a stopped replica.")
+    private Path data = Path.of("");
+
+    @Override
+    public Integer call() throws IOException, StartupException {
+        try (DataFolder folder = DataFolder.open(data, DataFolder.ownerOf(data))) {
+            // Not System.out, which would hide a full disk.
+            var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
+            System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out));
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package tideline.cli.folder;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tideline.cli.data.Progress;
+import tideline.client.Json;
+import tideline.server.DataFolder;
+import tideline.server.StartupException;
+import tideline.server.backup.BackupReader;
+import tideline.server.disk.Trees;
+import tideline.server.offline.Verification;
+
+@Command(
+        name = "verify",
+        description = "Reads all of a stopped replica's data folder, or of a backup, and changes nothing.",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {"0:It is sound.", "1:It could not be checked.", "2:Bad arguments.", "3:It is damaged."})
+public final class VerifyCommand implements Callable<Integer> {
+    private static final int DAMAGED = 3;
+
+    @Parameters(paramLabel = "PATH", description = "A data folder, or a backup file.")
+    private Path path = Path.of("");
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    private final Map<String, Long> counts = new LinkedHashMap<>();
+
+    @Override
+    public Integer call() throws IOException, StartupException {
+        List<String> problems = Files.isDirectory(path) ? verifyFolder() : verifyBackup();
+        if (json) {
+            Map<String, Object> result = new LinkedHashMap<>(Map.of("sound", problems.isEmpty()));
+            result.putAll(counts);
+            result.put("problems", problems);
+            System.out.println(Json.of(result));
+        } else {
+            problems.forEach(System.out::println);
+            System.out.println(path + (problems.isEmpty() ? " is sound" : " is damaged"));
+            counts.forEach((what, count) -> System.out.printf("  %s: %,d%n", what.replace('_', ' '), count));
+        }
+        return problems.isEmpty() ? 0 : DAMAGED;
+    }
+
+    private List<String> verifyFolder() throws IOException, StartupException {
+        try (DataFolder folder = DataFolder.open(path, DataFolder.ownerOf(path));
+                var log = Progress.ofBytes("checking the log", Trees.sizeBytes(folder.log()));
+                var store = Progress.ofRecords("checking the store", Progress.UNKNOWN)) {
+            Verification found = Verification.of(folder, log::advance, store::advance);
+            counts.put("logged_writes", found.loggedWrites());
+            counts.put("flushed_records", found.storedRecords());
+            return found.problems();
+        }
+    }
+
+    private List<String> verifyBackup() throws IOException {
+        try (InputStream in = Files.newInputStream(path);
+                var progress = Progress.ofBytes("checking", Files.size(path))) {
+            counts.put("bytes", Files.size(path));
+            new BackupReader(in, bytes -> progress.advance(bytes.length)).readToEnd();
+            return List.of();
+        } catch (BackupReader.Unsound damage) {
+            return List.of(String.valueOf(damage.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package tideline.lab.disk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.lab.fleet.Api;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.sync.Role;
+
+/** Real processes on real file systems that really fail. */
+@Timeout(180)
+class DiskFaultsIT {
+    private static final String WHEN_CURRENT = "/v1/status?wait_for=current&timeout=60s";
+
+    @TempDir
+    Path dir;
+
+    private final Notes notes = new Notes();
+
+    @Test
+    void aFullDiskRefusesWritesServesReadsRestartsAndResumesByItself() throws Exception {
+        try (var disk = Mount.tmpfs(dir.resolve("disk"), "32m");
+                var depot = replica("depot", Role.DEPOT, disk.path())) {
+            depot.start();
+            notes.write(depot.api(), 50, 2_000);
+            disk.fill();
+            writeUntilRefused(depot.api());
+            assertTrue(depot.api().status().get("disk_full").asBoolean());
+            notes.assertAllOn(depot.api());
+
+            for (int restart = 0; restart < 2; restart++) {
+                depot.kill();
+                disk.fill();
+                depot.start();
+                notes.assertAllOn(depot.api());
+                writeUntilRefused(depot.api());
+            }
+
+            disk.free();
+            notes.write(depot.api(), 50, 2_000);
+            assertEquals(0, depot.stop());
+            depot.start();
+            notes.assertAllOn(depot.api());
+        }
+    }
+
+    @Test
+    void aTrainWithAFullDiskIsNotCurrentAndCatchesUpOnceThereIsRoom() throws Exception {
+        try (var disk = Mount.tmpfs(dir.resolve("disk"), "64m");
+                var depot = replica("depot", Role.DEPOT, dir.resolve("roomy"));
+                var train = replica("train", Role.TRAIN, disk.path(), depot)) {
+            depot.start();
+            train.start();
+            train.api().get(WHEN_CURRENT).json();
+            disk.fill();
+            notes.write(depot.api(), 50, 100_000);
+            while (train.api().get("/v1/status").state().equals("current")) {
+                Thread.sleep(100);
+            }
+
+            disk.free();
+            train.api().get(WHEN_CURRENT).json();
+            notes.assertAllOn(train.api());
+        }
+    }
+
+    /** The file system has room, but the device under it has none, so writes succeed and their fsync fails. */
+    @Test
+    void aFailedFsyncEndsTheProcessBeforeAnyAcknowledgement() throws Exception {
+        try (var device = Mount.tmpfs(dir.resolve("device"), "64m");
+                var depot = replica("depot", Role.DEPOT, dir.resolve("disk"))) {
+            Path image = device.path().resolve("image");
+            try (var _ = Mount.ext4(dir.resolve("disk"), image)) {
+                depot.start();
+                notes.write(depot.api(), 20, 2_000);
+                device.fill();
+                assertThrows(IOException.class, () -> notes.write(depot.api(), 100, 100_000));
+                while (depot.isRunning()) {
+                    Thread.sleep(20);
+                }
+                assertTrue(Files.readString(depot.spec().logFile()).contains("cannot fsync"));
+                device.free();
+            }
+            // Mounting again forgets the page cache, as a power cut would.
+            try (var _ = Mount.ext4(dir.resolve("disk"), image)) {
+                depot.start();
+                notes.assertAllOn(depot.api());
+                depot.kill();
+            }
+        }
+    }
+
+    private void writeUntilRefused(Api replica) throws Exception {
+        int status = 200;
+        while (status == 200) {
+            status = notes.write(replica, 20_000);
+        }
+        assertEquals(507, status);
+    }
+
+    /** Its data is a link into the disk, which keeps its output, written beside the link, off that disk. */
+    private ReplicaProcess replica(String name, Role role, Path disk, ReplicaProcess... peers) throws IOException {
+        Path data = Files.createSymbolicLink(dir.resolve(name), Files.createDirectories(disk));
+        return new ReplicaProcess(ReplicaSpec.loopback(name, role, data)
+                .withPeers(Stream.of(peers).map(peer -> peer.spec().link()).toList()));
+    }
+}

@@ -1,0 +1,35 @@
+package tideline.server.backup;
+
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.log.UnknownFormatException;
+
+/**
+ * What a backup is of.
+ *
+ * @param memo the replica's memo file, which names its fleet; or empty
+ * @param map exactly the writes that it holds
+ */
+public record BackupHeader(String replica, long takenMillis, byte[] memo, ClockMap map) {
+    private static final int VERSION = 1;
+
+    byte[] toBytes() {
+        ByteWriter out = new ByteWriter()
+                .oneByte(VERSION)
+                .string(replica)
+                .signedLong(takenMillis)
+                .sized(memo);
+        map.writeTo(out);
+        return out.toBytes();
+    }
+
+    static BackupHeader readFrom(ByteReader in) {
+        int version = in.oneByte();
+        if (version != VERSION) {
+            throw new UnknownFormatException("the backup", version, VERSION);
+        }
+        return new BackupHeader(Clock.readWriter(in), in.signedLong(), in.sized(), ClockMap.readFrom(in));
+    }
+}

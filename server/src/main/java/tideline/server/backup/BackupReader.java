@@ -1,0 +1,78 @@
+package tideline.server.backup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+
+/** Reads what a {@link BackupWriter} wrote. */
+public final class BackupReader {
+    private static final int MOST_PART_BYTES = 64 << 20;
+
+    private final InputStream in;
+    private final Tap tap;
+    private final CRC32 checksum = new CRC32();
+    private final BackupHeader header;
+
+    /** Is shown every byte that is read. */
+    public interface Tap {
+        void accept(byte[] bytes) throws IOException;
+    }
+
+    /** The bytes are not a whole, sound backup. */
+    public static final class Unsound extends IOException {
+        Unsound(String problem) {
+            super(problem);
+        }
+    }
+
+    public BackupReader(InputStream in, Tap tap) throws IOException {
+        this.in = in;
+        this.tap = tap;
+        byte[] magic = in.readNBytes(BackupWriter.MAGIC.length);
+        if (!Arrays.equals(magic, BackupWriter.MAGIC)) {
+            throw new Unsound("this is not a Tideline backup");
+        }
+        tap.accept(magic);
+        header = BackupHeader.readFrom(new ByteReader(part()));
+    }
+
+    public BackupHeader header() {
+        return header;
+    }
+
+    /** Null after the last. */
+    public byte @Nullable [] nextChunk() throws IOException {
+        byte[] chunk = part();
+        return chunk.length == 0 ? null : chunk;
+    }
+
+    /** Checks the rest. */
+    public void readToEnd() throws IOException {
+        while (nextChunk() != null) {}
+    }
+
+    private byte[] part() throws IOException {
+        ByteReader prefix = new ByteReader(exactly(2 * Integer.BYTES));
+        int length = prefix.fixedInt();
+        if (length >= 0 && length <= MOST_PART_BYTES) {
+            byte[] bytes = exactly(length);
+            checksum.update(bytes);
+            if (prefix.fixedInt() == (int) checksum.getValue()) {
+                return bytes;
+            }
+        }
+        throw new Unsound("the backup is damaged: a checksum does not match");
+    }
+
+    private byte[] exactly(int length) throws IOException {
+        byte[] bytes = in.readNBytes(length);
+        if (bytes.length < length) {
+            throw new Unsound("the backup ends too soon");
+        }
+        tap.accept(bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,60 @@
+package tideline.server.offline;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import tideline.clock.Lineage;
+import tideline.clock.MalformedException;
+import tideline.log.FileDisk;
+import tideline.log.Log;
+import tideline.log.LogLimits;
+import tideline.server.DataFolder;
+import tideline.server.StartupException;
+import tideline.server.backup.BackupReader;
+import tideline.server.disk.Trees;
+import tideline.store.RocksStore;
+import tideline.store.SnapshotInstaller;
+import tideline.sync.local.Memo;
+
+/**
+ * Makes a data folder from a backup. The replica starts from it as restoring, on a new clock, and its peers send what
+ * came since, its own later writes included. A restore that is killed half-way leaves an empty replica.
+ */
+public final class Restore {
+    private Restore() {}
+
+    /** @param name the backup's own, or another to seed a new replica */
+    public static void run(BackupReader backup, Path path, String name) throws IOException, StartupException {
+        if (!Trees.children(path).stream().allMatch(child -> child.endsWith("lost+found"))) {
+            throw new IOException(path + " is not empty. Move it away first: it may hold writes that no peer has.");
+        }
+        try (DataFolder folder = DataFolder.open(path, name)) {
+            try {
+                install(backup, folder);
+            } catch (IOException | RuntimeException failure) {
+                folder.erase();
+                throw failure;
+            }
+        } catch (MalformedException damage) {
+            throw new IOException("the backup is damaged: " + damage.getMessage(), damage);
+        }
+    }
+
+    private static void install(BackupReader backup, DataFolder folder) throws IOException {
+        var disk = new FileDisk(folder.log());
+        var lineage = new Lineage();
+        if (Memo.parse(backup.header().memo()) instanceof Memo memo) {
+            memo.forNewLog().save(disk);
+        }
+        try (Log log = Log.open(disk, lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
+                RocksStore store = RocksStore.open(folder.store(), lineage);
+                SnapshotInstaller installer =
+                        store.installSnapshot(backup.header().map())) {
+            while (backup.nextChunk() instanceof byte[] chunk) {
+                installer.add(chunk);
+            }
+            log.saveLineage();
+            installer.install();
+            log.raise(backup.header().map());
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package tideline.server.offline;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.log.Disk;
+import tideline.log.FileDisk;
+import tideline.log.LogDamagedException;
+import tideline.log.LogInspection;
+import tideline.log.Salvage;
+import tideline.server.DataFolder;
+import tideline.server.disk.Quarantine;
+import tideline.store.StoreDamagedException;
+import tideline.store.StoreInspection;
+import tideline.sync.local.Memo;
+
+/**
+ * What reading every byte of a stopped replica's folder showed. It changes nothing, and a torn tail is no problem.
+ *
+ * @param storedRecords as last flushed; the log may hold more
+ */
+public record Verification(long loggedWrites, long storedRecords, List<String> problems) {
+    /** Progress is told the log's bytes, and then the store's records. */
+    public static Verification of(DataFolder folder, LongConsumer logProgress, LongConsumer storeProgress)
+            throws IOException {
+        List<String> problems = new ArrayList<>();
+        var lineage = new Lineage();
+        Disk disk = new FileDisk(folder.log());
+        LogInspection log = inspectLog(disk, lineage, logProgress, problems);
+        StoreInspection store = inspectStore(folder, lineage, storeProgress, problems);
+        if (log != null && store != null) {
+            compare(log.extent().oldest(), store.map(), lineage, problems);
+        }
+        if (disk.readAll(Memo.FILE) instanceof byte[] memo && Memo.parse(memo) == null) {
+            problems.add("log/" + Memo.FILE + " is damaged");
+        }
+        if (!folder.quarantine().logs().stream().allMatch(Salvage::isSpent)) {
+            problems.add("a damaged log that was set aside has writes that are not back yet; see 'tideline salvage'");
+        }
+        return new Verification(
+                log == null ? 0 : log.extent().end() - log.extent().start(),
+                store == null ? 0 : store.records(),
+                problems);
+    }
+
+    private static @Nullable LogInspection inspectLog(
+            Disk disk, Lineage lineage, LongConsumer progress, List<String> problems) {
+        try {
+            LogInspection log = LogInspection.of(disk, lineage, progress);
+            log.problems().forEach(problem -> problems.add("log: " + problem));
+            return log;
+        } catch (LogDamagedException damage) {
+            problems.add("log: " + damage.getMessage());
+            return null;
+        }
+    }
+
+    private static @Nullable StoreInspection inspectStore(
+            DataFolder folder, Lineage lineage, LongConsumer progress, List<String> problems) {
+        if (Quarantine.isCondemned(folder.store())) {
+            problems.add("the replica has found the store damaged");
+        }
+        try {
+            return StoreInspection.of(folder.store(), lineage, progress);
+        } catch (StoreDamagedException damage) {
+            problems.add(String.valueOf(damage.getMessage()));
+            return null;
+        }
+    }
+
+    private static void compare(ClockMap cutoff, ClockMap stored, Lineage lineage, List<String> problems) {
+        if (!lineage.knows(stored)) {
+            problems.add("the store holds writes whose lineage is lost");
+        } else if (!new Coverage(lineage, stored).covers(cutoff)) {
+            problems.add("the store lacks writes that have left the log");
+        }
+    }
+}
