@@ -1,5 +1,7 @@
 package tideline.store;
 
+import tideline.store.work.Workers;
+
 /**
  * How much heap the runs may take.
  *
@@ -15,8 +17,13 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
                 Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 5, 8 * MIB, 768 * MIB), 4 << 20);
     }
 
+    /** Each needs some tens of megabytes, and a quarter of the cores are left for catch-ups and compaction. */
+    int snapshotThreads() {
+        return Math.clamp(backlogBytes / (20 * MIB), 1, Math.max(1, Workers.CORES * 3 / 4));
+    }
+
     /** Small enough that one batch cannot take the runs to where local writes would wait. */
     long batchBytes() {
-        return backlogBytes / 4;
+        return backlogBytes / 6;
     }
 }

@@ -17,6 +17,7 @@ import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
 import tideline.store.snapshot.ChunkMaker;
 import tideline.store.snapshot.ChunkTaker;
+import tideline.store.work.Workers;
 
 /**
  * A store in RocksDB, with one row to a record. Every write, local or remote, alone or among millions, goes one way:
@@ -27,6 +28,8 @@ public final class RocksStore implements Store {
 
     private final Lineage lineage;
     private final Budget budget;
+    private final Workers workers = new Workers("store", Workers.CORES);
+    private final BlockFolder blockFolder;
     private final Tiers tiers;
     private final Flusher flusher;
     private volatile long backlogUntilNanos = System.nanoTime();
@@ -34,7 +37,9 @@ public final class RocksStore implements Store {
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
         this.budget = budget;
-        this.tiers = new Tiers(Database.open(folder), lineage);
+        this.blockFolder = new BlockFolder(workers, budget.backlogBytes());
+        // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
+        this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
         this.flusher = new Flusher(tiers::flush);
     }
 
@@ -76,6 +81,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public void verify(Block block) {
+        blockFolder.verify(block);
+    }
+
+    @Override
     public void apply(List<Block> blocks) {
         makeRoom(budget.backlogBytes());
         if (blocks.stream().mapToLong(Block::rawBytes).sum() >= budget.flushBytes() / 2) {
@@ -83,7 +93,7 @@ public final class RocksStore implements Store {
         }
         List<Spans> spans = blocks.stream().map(Block::spans).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
-        tiers.add(Fold.blocks(blocks), applied -> applied.advance(spans, highestStamp));
+        tiers.add(blockFolder.fold(blocks), applied -> applied.advance(spans, highestStamp));
         flushIfDue();
     }
 
@@ -103,13 +113,18 @@ public final class RocksStore implements Store {
         if (tiers.contents().heapBytes() > budget.flushBytes()) {
             tiers.flush();
         }
-        return new ChunkMaker(tiers.view(), new Coverage(lineage, base), budget.pageBytes());
+        return new ChunkMaker(tiers.view(), new Coverage(lineage, base), budget.pageBytes(), budget.snapshotThreads());
     }
 
     @Override
     public SnapshotInstaller installSnapshot(ClockMap map) {
         Staging staging = tiers.stage();
-        return new ChunkTaker(map, lineage, staging, stamp -> tiers.install(staging, new Applied(map, stamp)));
+        return new ChunkTaker(
+                map,
+                lineage,
+                staging,
+                budget.snapshotThreads(),
+                stamp -> tiers.install(staging, new Applied(map, stamp)));
     }
 
     /** Does not flush, since the log has everything. */
@@ -117,6 +132,7 @@ public final class RocksStore implements Store {
     public void close() {
         flusher.close();
         tiers.close();
+        workers.close();
     }
 
     private void makeRoom(long limitBytes) {

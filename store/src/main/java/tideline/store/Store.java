@@ -38,6 +38,14 @@ public interface Store extends AutoCloseable {
     /** Shows prepared writes, now logged, at one instant. On the local thread, before the next {@link #prepare}. */
     void applyLocal(List<Write> writes, List<Spans> spans);
 
+    /**
+     * {@link Block#verify Verifies} a peer's block. A store may also do here, while it has the block decoded, some of
+     * the work of applying it. Changes nothing. From any thread.
+     */
+    default void verify(Block block) {
+        block.verify();
+    }
+
     /** Shows logged blocks, given in log order, at one instant. Large batches cost less a write. On the remote thread. */
     void apply(List<Block> blocks);
 

@@ -13,6 +13,7 @@ import tideline.store.rocks.Edition;
 import tideline.store.rocks.Staging;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Run;
+import tideline.store.work.Workers;
 
 /**
  * Moves rows down: from small runs to larger ones, and from those to the disk. Adding and reading take no lock, so
@@ -24,15 +25,17 @@ final class Tiers implements AutoCloseable {
     /** Larger runs are left as they are, so that a merge holds up its caller for a millisecond or two at most. */
     private static final long MERGE_BELOW_BYTES = 512 << 10;
 
-    private static final long FILE_BYTES = 16 << 20;
+    private static final long FILE_BYTES = 12 << 20;
 
     private final Database database;
     private final Lineage lineage;
+    private final Workers workers;
     private final AtomicReference<Contents> contents;
     private final ReentrantLock ingesting = new ReentrantLock(true);
     private volatile boolean closed;
 
-    Tiers(Database database, Lineage lineage) {
+    Tiers(Database database, Lineage lineage, Workers workers) {
+        this.workers = workers;
         this.database = database;
         this.lineage = lineage;
         Edition disk = database.edition();
@@ -118,7 +121,7 @@ final class Tiers implements AutoCloseable {
         }
         try (Staging staging = database.stage()) {
             List<KeyRange> ranges = KeyRange.split(start.flushing(), (int) (1 + start.heapBytes() / FILE_BYTES));
-            Parallel.forEach(ranges, range -> staging.write(range.of(start.flushing())));
+            workers.forEach(ranges, range -> staging.write(range.of(start.flushing())));
             ingest(staging, start.applied(), UnaryOperator.identity());
         }
     }

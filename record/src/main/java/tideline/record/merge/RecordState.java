@@ -7,8 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.Coverage;
+import tideline.clock.LongTable;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -94,14 +96,43 @@ public record RecordState(byte[] bytes) {
     /** What is left of each write, highest stamp first. */
     List<Version> survivors() {
         List<Version> versions = new ArrayList<>();
-        List<Removal> removals = new ArrayList<>();
-        Entries.read(bytes, 0, bytes.length, versions, removals);
-        if (!removals.isEmpty()) {
-            // A contended record has thousands of removals and few values. Sorting them all would dominate a read.
-            long[] clocks = versions.stream().mapToLong(Version::clock).sorted().toArray();
-            removals.removeIf(removal -> Arrays.binarySearch(clocks, removal.clock()) < 0);
+        // A contended record has thousands of removals and few values, so removals are passed over unless they matter.
+        int firstRemoval = bytes.length;
+        for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+            int kind = in.oneByte();
+            if (kind == Removal.KIND) {
+                firstRemoval = Math.min(firstRemoval, in.position() - 1);
+                in.fixedLong();
+                in.varLong();
+                Removal.skipRest(in);
+            } else {
+                versions.add(Version.read(kind, bytes, in));
+            }
         }
-        return Reducer.reduce(versions, new Removals(removals));
+        return Reducer.reduce(
+                versions, firstRemoval == bytes.length ? Removals.NONE : removalsAimedAt(versions, firstRemoval));
+    }
+
+    private Removals removalsAimedAt(List<Version> versions, int from) {
+        // Counted down from the top, as the table keeps the highest of the values that it is given.
+        LongTable oldestTicks = new LongTable(4 * versions.size());
+        versions.forEach(version -> oldestTicks.raise(version.clock(), Long.MAX_VALUE - version.tick()));
+        List<Removal> removals = new ArrayList<>();
+        for (ByteReader in = new ByteReader(bytes, from, bytes.length - from); in.remaining() > 0; ) {
+            int kind = in.oneByte();
+            if (kind != Removal.KIND) {
+                Version.read(kind, bytes, in);
+                continue;
+            }
+            long clock = in.fixedLong();
+            long tick = in.varLong();
+            if (tick >= Long.MAX_VALUE - oldestTicks.get(clock)) {
+                removals.add(Removal.readRest(clock, tick, bytes, in));
+            } else {
+                Removal.skipRest(in);
+            }
+        }
+        return new Removals(removals);
     }
 
     @Override

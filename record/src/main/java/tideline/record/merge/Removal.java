@@ -20,7 +20,18 @@ record Removal(long clock, long tick, long removerClock, long removerTick, Slice
     static final int KIND = 3;
 
     static Removal read(byte[] bytes, ByteReader in) {
-        return new Removal(in.fixedLong(), in.varLong(), in.fixedLong(), in.varLong(), Slice.read(bytes, in));
+        return readRest(in.fixedLong(), in.varLong(), bytes, in);
+    }
+
+    static Removal readRest(long clock, long tick, byte[] bytes, ByteReader in) {
+        return new Removal(clock, tick, in.fixedLong(), in.varLong(), Slice.read(bytes, in));
+    }
+
+    /** Passes over all that follows the tick. */
+    static void skipRest(ByteReader in) {
+        in.fixedLong();
+        in.varLong();
+        Slice.skip(in);
     }
 
     void writeTo(ByteWriter out) {

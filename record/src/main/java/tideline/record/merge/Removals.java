@@ -6,6 +6,8 @@ import java.util.List;
 
 /** A record's removals, sorted, less those that another one implies. */
 final class Removals {
+    static final Removals NONE = new Removals(new ArrayList<>());
+
     private final List<Removal> needed;
 
     /** Sorts the list that it is given. */

@@ -19,8 +19,12 @@ record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
 
     static Slice read(byte[] bytes, ByteReader in) {
         int from = in.position();
-        in.skip(Math.max(0, (int) in.upTo(in.remaining()) - 1));
+        skip(in);
         return new Slice(bytes, from, in.position());
+    }
+
+    static void skip(ByteReader in) {
+        in.skip(Math.max(0, (int) in.upTo(in.remaining()) - 1));
     }
 
     static void write(byte[] content, ByteWriter out) {

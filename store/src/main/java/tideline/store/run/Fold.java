@@ -1,6 +1,5 @@
 package tideline.store.run;
 
-import java.util.ArrayList;
 import java.util.List;
 import tideline.record.Write;
 import tideline.record.block.Batch;
@@ -10,9 +9,6 @@ import tideline.record.merge.Entries;
 
 /** Turns writes into runs. It reads nothing else, so blocks can be folded in any order and on any thread. */
 public final class Fold {
-    /** About what a core's cache can sort. Small blocks are folded together up to this size. */
-    private static final int SHARE_BYTES = 2 << 20;
-
     private static final int MAX_KEPT_PILE_BYTES = 16 << 20;
     private static final ThreadLocal<Pile> SPARE_PILE = ThreadLocal.withInitial(Pile::new);
 
@@ -28,12 +24,7 @@ public final class Fold {
         return pile.fold();
     }
 
-    /** Uses every core if there is enough to do. */
-    public static List<Run> blocks(List<Block> blocks) {
-        return shares(blocks).parallelStream().map(Fold::share).toList();
-    }
-
-    private static Run share(List<Block> blocks) {
+    public static Run blocks(List<Block> blocks) {
         Pile pile = SPARE_PILE.get();
         // It is put back only once it is empty again.
         SPARE_PILE.remove();
@@ -57,19 +48,5 @@ public final class Fold {
                     .raw(batch.text(), batch.idOffset(row), batch.idLength(row));
             entries.append(row, pile.states());
         }
-    }
-
-    private static List<List<Block>> shares(List<Block> blocks) {
-        List<List<Block>> shares = new ArrayList<>();
-        long bytes = SHARE_BYTES;
-        for (Block block : blocks) {
-            bytes += block.rawBytes();
-            if (bytes > SHARE_BYTES) {
-                shares.add(new ArrayList<>());
-                bytes = block.rawBytes();
-            }
-            shares.getLast().add(block);
-        }
-        return shares;
     }
 }

@@ -15,6 +15,7 @@ import tideline.store.SnapshotReader;
 import tideline.store.run.KeyRange;
 import tideline.store.snapshot.Chunk.Kind;
 import tideline.store.snapshot.Pager.Packed;
+import tideline.store.work.Workers;
 
 /** Has a few threads each read, trim and pack a range of keys, a little ahead of whoever takes the chunks. */
 public final class ChunkMaker implements SnapshotReader {
@@ -23,7 +24,8 @@ public final class ChunkMaker implements SnapshotReader {
     private final RowSource source;
     private final Coverage base;
     private final int pageBytes;
-    private final Crew crew = new Crew();
+    private final int threads;
+    private final Workers workers;
     private final long snapshot = ThreadLocalRandom.current().nextLong();
     private final Iterator<KeyRange> ranges;
     private final Queue<CompletableFuture<List<Packed>>> started = new ArrayDeque<>();
@@ -32,7 +34,9 @@ public final class ChunkMaker implements SnapshotReader {
     private boolean ended;
 
     /** Takes over the source. */
-    public ChunkMaker(RowSource source, Coverage base, int pageBytes) {
+    public ChunkMaker(RowSource source, Coverage base, int pageBytes, int threads) {
+        this.threads = threads;
+        this.workers = new Workers("snapshot", threads);
         this.source = source;
         this.base = base;
         this.pageBytes = pageBytes;
@@ -55,14 +59,14 @@ public final class ChunkMaker implements SnapshotReader {
 
     @Override
     public byte @Nullable [] nextChunk() {
-        while (ranges.hasNext() && started.size() <= Crew.SIZE) {
+        while (ranges.hasNext() && started.size() <= threads) {
             KeyRange range = ranges.next();
             Pager pager = new Pager(base.copy(), pageBytes);
-            started.add(crew.start(() -> pack(range, pager)));
+            started.add(workers.supply(() -> pack(range, pager)));
         }
         if (ready.isEmpty() && !started.isEmpty()) {
             // A range that failed stays first in line, so that no later call can pass over it.
-            ready.addAll(Crew.await(started.element()));
+            ready.addAll(Workers.await(started.element()));
             started.poll();
         }
         if (ready.isEmpty() && !ended) {
@@ -75,13 +79,13 @@ public final class ChunkMaker implements SnapshotReader {
 
     @Override
     public void close() {
-        crew.close();
+        workers.close();
         source.close();
     }
 
     private List<Packed> pack(KeyRange range, Pager pager) {
         source.readFrom(range.from(), rows -> {
-            while (!crew.isDismissed() && rows.next() && range.reaches(rows)) {
+            while (!workers.isClosing() && rows.next() && range.reaches(rows)) {
                 pager.add(rows);
             }
         });

@@ -19,6 +19,7 @@ import tideline.record.merge.Page;
 import tideline.store.SnapshotInstaller;
 import tideline.store.rocks.Staging;
 import tideline.store.snapshot.Chunk.Kind;
+import tideline.store.work.Workers;
 
 /** Checks chunks as they come, and has other cores turn each few megabytes of them into a staged file. */
 public final class ChunkTaker implements SnapshotInstaller {
@@ -28,7 +29,8 @@ public final class ChunkTaker implements SnapshotInstaller {
     private final Lineage lineage;
     private final Staging staging;
     private final LongConsumer install;
-    private final Crew crew = new Crew();
+    private final int threads;
+    private final Workers workers;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private final List<byte[]> pages = new ArrayList<>();
     private long pagesBytes;
@@ -45,7 +47,9 @@ public final class ChunkTaker implements SnapshotInstaller {
      *
      * @param install merges it into the store, given the snapshot's highest stamp
      */
-    public ChunkTaker(ClockMap map, Lineage lineage, Staging staging, LongConsumer install) {
+    public ChunkTaker(ClockMap map, Lineage lineage, Staging staging, int threads, LongConsumer install) {
+        this.threads = threads;
+        this.workers = new Workers("install", threads);
         this.map = map;
         this.lineage = lineage;
         this.staging = staging;
@@ -55,7 +59,7 @@ public final class ChunkTaker implements SnapshotInstaller {
     @Override
     public void add(byte[] bytes) {
         // First, so that a full disk leaves this chunk to be offered again.
-        awaitJobs(Crew.SIZE);
+        awaitJobs(threads);
         Chunk chunk = Chunk.parse(bytes);
         MalformedException.unless(
                 !ended
@@ -83,7 +87,7 @@ public final class ChunkTaker implements SnapshotInstaller {
     public void close() {
         if (!closed) {
             closed = true;
-            crew.close();
+            workers.close();
             staging.close();
         }
     }
@@ -121,14 +125,14 @@ public final class ChunkTaker implements SnapshotInstaller {
         Iterator<Page> unpacked = packed.stream()
                 .map(page -> Page.unpack(page, claimed, highestStamp))
                 .iterator();
-        return new Job(packed, crew.run(() -> staging.write(new CheckedRows(unpacked))));
+        return new Job(packed, workers.run(() -> staging.write(new CheckedRows(unpacked))));
     }
 
     private void awaitJobs(int mayRemain) {
         while (jobs.size() > mayRemain) {
             Job job = jobs.removeFirst();
             try {
-                Crew.await(job.done());
+                Workers.await(job.done());
             } catch (RuntimeException e) {
                 // Its rows must never go missing. If the disk was full it may yet succeed, and otherwise fails again.
                 jobs.addFirst(startJob(job.pages()));

@@ -124,12 +124,12 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         sink.committer().dropOrphans();
     }
 
-    private static Checked check(List<byte[]> encoded) {
+    private Checked check(List<byte[]> encoded) {
         try {
             List<Block> blocks = encoded.stream().map(Block::parse).toList();
             for (Block block : blocks) {
                 MalformedException.unless(Stamps.isLegal(block.highestStamp()), "illegal stamp");
-                block.verify();
+                context.store().verify(block);
             }
             return new Sound(blocks);
         } catch (MalformedException e) {
