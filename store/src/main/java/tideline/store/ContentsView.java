@@ -12,7 +12,9 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.RecordState;
+import tideline.store.HotRecords.Known;
 import tideline.store.rocks.DiskCursor;
+import tideline.store.rocks.Edition;
 import tideline.store.run.Cursor;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
@@ -25,13 +27,15 @@ final class ContentsView implements RowSource {
     private static final long RANGE_BYTES = 16 << 20;
 
     private final Contents contents;
-    private final List<Run> runs;
+    private final Edition disk;
+    private final HotRecords hot;
     private final List<DiskCursor> cursors = new ArrayList<>();
     private boolean closed;
 
-    ContentsView(Contents contents) {
+    ContentsView(Contents contents, HotRecords hot) {
         this.contents = contents;
-        this.runs = contents.runs();
+        this.disk = contents.disk().rows();
+        this.hot = hot;
     }
 
     @Override
@@ -62,7 +66,7 @@ final class ContentsView implements RowSource {
         if (!closed) {
             closed = true;
             cursors.forEach(DiskCursor::close);
-            contents.disk().release();
+            disk.release();
         }
     }
 
@@ -73,13 +77,13 @@ final class ContentsView implements RowSource {
 
     @Override
     public List<KeyRange> ranges() {
-        return KeyRange.between(contents.disk().cuts(RANGE_BYTES));
+        return KeyRange.between(disk.cuts(RANGE_BYTES));
     }
 
     @Override
     public void readFrom(byte[] key, Consumer<Cursor> reader) {
         requireOpen();
-        try (DiskCursor onDisk = contents.disk().cursor(key)) {
+        try (DiskCursor onDisk = disk.cursor(key)) {
             reader.accept(withRuns(onDisk, key));
         }
     }
@@ -87,20 +91,31 @@ final class ContentsView implements RowSource {
     RecordState state(Key key) {
         requireOpen();
         byte[] rowKey = Keys.of(key);
-        ByteWriter entries = new ByteWriter(256);
-        Run.appendStates(runs, rowKey, entries);
-        byte[] onDisk = contents.disk().get(rowKey);
-        return new RecordState((onDisk == null ? entries : entries.raw(onDisk)).toBytes());
+        Known start = hot.startFor(key, contents);
+        ByteWriter newer = new ByteWriter(256);
+        Run.appendStates(contents.runsAfter(start == null ? 0 : start.step()), rowKey, newer);
+        byte[] older = start == null ? disk.get(rowKey) : start.state().bytes();
+        return hot.offer(key, new RecordState(join(older, newer)), contents.step(), start);
+    }
+
+    private static byte[] join(byte @Nullable [] older, ByteWriter newer) {
+        if (older == null || newer.size() == 0) {
+            return older == null ? newer.toBytes() : older;
+        }
+        byte[] both = Arrays.copyOf(older, older.length + newer.size());
+        System.arraycopy(newer.buffer(), 0, both, older.length, newer.size());
+        return both;
     }
 
     private Cursor rows(byte[] from) {
         requireOpen();
-        DiskCursor onDisk = contents.disk().cursor(from);
+        DiskCursor onDisk = disk.cursor(from);
         cursors.add(onDisk);
         return withRuns(onDisk, from);
     }
 
     private Cursor withRuns(Cursor onDisk, byte[] from) {
+        List<Run> runs = contents.runs();
         List<Cursor> inputs = new ArrayList<>(List.of(onDisk));
         runs.forEach(run -> inputs.add(run.cursor(from, null)));
         return runs.isEmpty() ? onDisk : new MergedCursor(inputs);

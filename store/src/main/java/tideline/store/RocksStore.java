@@ -30,6 +30,7 @@ public final class RocksStore implements Store {
     private final Budget budget;
     private final Workers workers = new Workers("store", Workers.CORES);
     private final BlockFolder blockFolder;
+    private final HotRecords hot;
     private final Tiers tiers;
     private final Flusher flusher;
     private volatile long backlogUntilNanos = System.nanoTime();
@@ -37,6 +38,7 @@ public final class RocksStore implements Store {
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
         this.budget = budget;
+        this.hot = new HotRecords(budget.flushBytes() / 2);
         this.blockFolder = new BlockFolder(workers, budget.backlogBytes());
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
@@ -56,19 +58,19 @@ public final class RocksStore implements Store {
 
     @Override
     public ClockMap flushed() {
-        return tiers.contents().flushed().map();
+        return tiers.contents().disk().flushed().map();
     }
 
     @Override
     public View view() {
-        return tiers.view();
+        return openView();
     }
 
     @Override
     public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
         makeRoom(2 * budget.backlogBytes());
-        try (ContentsView view = tiers.view()) {
+        try (ContentsView view = openView()) {
             return new Origin(lineage, writer, view::state).prepare(edits, first, view.highestStamp(), wallMillis);
         }
     }
@@ -113,7 +115,7 @@ public final class RocksStore implements Store {
         if (tiers.contents().heapBytes() > budget.flushBytes()) {
             tiers.flush();
         }
-        return new ChunkMaker(tiers.view(), new Coverage(lineage, base), budget.pageBytes(), budget.snapshotThreads());
+        return new ChunkMaker(openView(), new Coverage(lineage, base), budget.pageBytes(), budget.snapshotThreads());
     }
 
     @Override
@@ -133,6 +135,10 @@ public final class RocksStore implements Store {
         flusher.close();
         tiers.close();
         workers.close();
+    }
+
+    private ContentsView openView() {
+        return new ContentsView(tiers.retain(), hot);
     }
 
     private void makeRoom(long limitBytes) {

@@ -1,13 +1,16 @@
 package tideline.store;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
+import tideline.store.Contents.Layer;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Edition;
 import tideline.store.rocks.Staging;
@@ -25,6 +28,7 @@ final class Tiers implements AutoCloseable {
     /** Larger runs are left as they are, so that a merge holds up its caller for a millisecond or two at most. */
     private static final long MERGE_BELOW_BYTES = 512 << 10;
 
+    private static final long LEAST_CLASS_BYTES = 512;
     private static final long FILE_BYTES = 12 << 20;
 
     private final Database database;
@@ -52,11 +56,12 @@ final class Tiers implements AutoCloseable {
         return Objects.requireNonNull(contents.get());
     }
 
-    ContentsView view() {
+    /** The contents now, with a share of their disk's edition that the caller must release. */
+    Contents retain() {
         while (!closed) {
             Contents now = contents();
-            if (now.disk().tryRetain()) {
-                return new ContentsView(now);
+            if (now.disk().rows().tryRetain()) {
+                return now;
             }
         }
         throw new IllegalStateException("the store is closed");
@@ -65,9 +70,9 @@ final class Tiers implements AutoCloseable {
     /** Shows more runs, and the map that goes with them, at one instant. */
     void add(List<Run> runs, UnaryOperator<Applied> advance) {
         update(now -> now.adding(runs, advance.apply(now.applied())));
-        for (List<Run> crowd = crowd(); crowd != null; crowd = crowd()) {
-            List<Run> parts = crowd;
-            Run merged = Run.merge(parts);
+        for (List<Layer> crowd = crowd(); !crowd.isEmpty(); crowd = crowd()) {
+            List<Layer> parts = crowd;
+            Layer merged = Layer.merge(parts);
             update(now -> now.replacing(parts, merged));
         }
     }
@@ -95,7 +100,11 @@ final class Tiers implements AutoCloseable {
     void install(Staging snapshot, Applied label) {
         whileIngesting(() -> {
             flushRuns();
-            ingest(snapshot, contents().flushed().join(label, lineage), applied -> applied.join(label, lineage));
+            Applied flushed = contents().disk().flushed().join(label, lineage);
+            ingest(
+                    snapshot,
+                    flushed,
+                    (now, rows) -> now.afterInstall(rows, flushed, now.applied().join(label, lineage)));
         });
     }
 
@@ -106,7 +115,7 @@ final class Tiers implements AutoCloseable {
         try {
             if (!closed) {
                 closed = true;
-                contents().disk().release();
+                contents().disk().rows().release();
                 database.close();
             }
         } finally {
@@ -120,36 +129,36 @@ final class Tiers implements AutoCloseable {
             return;
         }
         try (Staging staging = database.stage()) {
-            List<KeyRange> ranges = KeyRange.split(start.flushing(), (int) (1 + start.heapBytes() / FILE_BYTES));
-            workers.forEach(ranges, range -> staging.write(range.of(start.flushing())));
-            ingest(staging, start.applied(), UnaryOperator.identity());
+            List<Run> runs = start.runs();
+            List<KeyRange> ranges = KeyRange.split(runs, (int) (1 + start.heapBytes() / FILE_BYTES));
+            workers.forEach(ranges, range -> staging.write(range.of(runs)));
+            ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
         }
     }
 
-    private void ingest(Staging staging, Applied label, UnaryOperator<Applied> advance) {
+    private void ingest(Staging staging, Applied label, BiFunction<Contents, Edition, Contents> change) {
         database.ingest(staging, label.toLabel());
-        Edition before = contents().disk();
+        Edition before = contents().disk().rows();
         Edition after = database.edition();
-        update(now -> now.afterIngest(after, label, advance.apply(now.applied())));
+        update(now -> change.apply(now, after));
         before.release();
     }
 
-    /** Some small runs of about one size, if there are enough to be worth merging. */
-    private @Nullable List<Run> crowd() {
-        List<Run> fresh = contents().fresh();
-        for (long below = MERGE_BELOW_BYTES / 1024; below <= MERGE_BELOW_BYTES; below *= FAN_IN) {
-            List<Run> crowd = new ArrayList<>();
-            for (Run run : fresh) {
-                if (run.sizeBytes() < below
-                        && (run.sizeBytes() >= below / FAN_IN || below == MERGE_BELOW_BYTES / 1024)) {
-                    crowd.add(run);
+    /** Some small runs within a factor of four in size, if there are enough to be worth merging. */
+    private List<Layer> crowd() {
+        Map<Integer, List<Layer>> bySize = new HashMap<>();
+        for (Layer layer : contents().fresh()) {
+            long bytes = Math.max(LEAST_CLASS_BYTES, layer.run().sizeBytes());
+            if (bytes < MERGE_BELOW_BYTES) {
+                List<Layer> crowd =
+                        bySize.computeIfAbsent((Long.numberOfLeadingZeros(bytes) - 1) / 2, _ -> new ArrayList<>());
+                crowd.add(layer);
+                if (crowd.size() == FAN_IN) {
+                    return crowd;
                 }
             }
-            if (crowd.size() >= FAN_IN) {
-                return crowd.subList(0, FAN_IN);
-            }
         }
-        return null;
+        return List.of();
     }
 
     private Contents update(UnaryOperator<Contents> change) {

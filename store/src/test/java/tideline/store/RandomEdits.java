@@ -47,6 +47,10 @@ public final class RandomEdits {
     }
 
     private static String value(Random random) {
+        if (random.nextInt(50) == 0) {
+            // Large enough for the store to treat the record as a hot one.
+            return '"' + "x".repeat(10_000) + '"';
+        }
         return random.nextInt(4) == 0
                 ? ODD_VALUES.get(random.nextInt(ODD_VALUES.size()))
                 : Integer.toString(random.nextInt(-1000, 1000));

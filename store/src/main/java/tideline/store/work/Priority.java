@@ -10,7 +10,7 @@ import java.lang.invoke.MethodHandle;
 @SuppressWarnings("restricted")
 final class Priority {
     /** About a fifth of an ordinary thread's share. Much less, and a busy host would starve a catch-up. */
-    private static final int NICE = Integer.getInteger("nice", 7);
+    private static final int NICE = 7;
 
     private static final int OF_PROCESS = 0;
     private static final int CALLER = 0;

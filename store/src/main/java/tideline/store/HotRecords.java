@@ -1,0 +1,67 @@
+package tideline.store;
+
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
+import tideline.record.merge.RecordState;
+
+/**
+ * The large states that were read last. A record that the whole fleet contends for has thousands of entries in each of
+ * dozens of runs and files, and with this a read goes through only the runs that came since the read before.
+ */
+final class HotRecords {
+    private static final int LEAST_BYTES = 8 << 10;
+
+    private final long maxBytes;
+    private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();
+    private long sizeBytes;
+
+    /**
+     * @param state all that the store held of the record at a {@link Contents#step}
+     * @param reducedBytes its size when it was last reduced
+     */
+    record Known(RecordState state, long step, int reducedBytes) {}
+
+    HotRecords(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** A state that the contents' runs can bring up to date: not older than their disk, nor newer than they are. */
+    synchronized @Nullable Known startFor(Key key, Contents contents) {
+        Known found = known.get(key);
+        return found != null && found.step() >= contents.disk().step() && found.step() <= contents.step()
+                ? found
+                : null;
+    }
+
+    /** Keeps a state if it is worth it, and returns it or one that means the same. */
+    RecordState offer(Key key, RecordState state, long step, @Nullable Known start) {
+        int size = state.bytes().length;
+        if (size < LEAST_BYTES && start == null) {
+            return state;
+        }
+        if (start != null && size <= start.reducedBytes() + Math.max(LEAST_BYTES, start.reducedBytes() / 4)) {
+            keep(key, new Known(state, step, start.reducedBytes()));
+            return state;
+        }
+        RecordState reduced = state.merge(RecordState.EMPTY);
+        keep(key, new Known(reduced, step, reduced.bytes().length));
+        return reduced;
+    }
+
+    private synchronized void keep(Key key, Known latest) {
+        Known before = known.get(key);
+        if (before != null && before.step() > latest.step()) {
+            return;
+        }
+        known.putLast(key, latest);
+        sizeBytes += weigh(latest) - (before == null ? 0 : weigh(before));
+        while (sizeBytes > maxBytes) {
+            sizeBytes -= weigh(known.pollFirstEntry().getValue());
+        }
+    }
+
+    private static int weigh(Known one) {
+        return Math.max(LEAST_BYTES, one.state().bytes().length);
+    }
+}
