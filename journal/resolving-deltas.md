@@ -29,3 +29,9 @@ of files happens elsewhere. No lock was needed.
 **A change from the first design.** That had a barrier record in the log at each snapshot install, up to which streams
 would run. We end all streams at the install instead, and let receivers ask again. A receiver that lacks the installed
 snapshot would have needed one at the barrier anyway. It also made broken leases and installs one mechanism (`End`).
+
+**Our wrong guess about the verdict's cost.** We took a verdict to be free once it read no log. The baseline's p99 was 8.5 ms
+on a quiet machine, against a target of 5. A profile showed over half of the loop's time in hash lookups: the lineage was asked
+about each of 2,400 clocks four times over, mostly to find the one or two heads that differ. Maps are sorted, so one linear
+pass now finds those first (`notPlainlyIn`). On a busy shared machine, one run each, p50 went from 4.2 to 2.5 ms and p99 from
+13.1 to 5.9. BENCHMARKS.md has the quiet figures.

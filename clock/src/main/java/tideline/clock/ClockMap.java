@@ -3,9 +3,10 @@ package tideline.clock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * A set of writes with no holes, named by its heads: the last write of each clock that no later clock accounts for.
@@ -59,16 +60,14 @@ public final class ClockMap {
             }
         }
         ClockMap moved = new ClockMap(clocks, advanced);
-        return newHeads.isEmpty() ? moved : moved.with(newHeads, spans.openings());
+        return newHeads.isEmpty() ? moved : moved.union(of(newHeads)).withoutParentsOf(spans.openings());
     }
 
     /** The writes that either map holds. */
     public ClockMap join(ClockMap other, Lineage lineage) {
         Coverage both = new Coverage(lineage, this);
         both.add(other);
-        List<Tag> candidates = new ArrayList<>(heads());
-        candidates.addAll(other.heads());
-        return both.headsAmong(candidates);
+        return both.headsAmong(union(other).heads());
     }
 
     /** The writes that both hold. The lineage must know this map's clocks. */
@@ -80,9 +79,21 @@ public final class ClockMap {
 
     /** The part of this map that one writer wrote. */
     public ClockMap writtenBy(String writer, Lineage lineage) {
-        return of(heads().stream()
-                .filter(head -> writer.equals(lineage.writerOf(head.clock())))
-                .toList());
+        return keep(i -> writer.equals(lineage.writerOf(clocks[i])));
+    }
+
+    /**
+     * The heads that {@code other} does not cover with a head of the same clock. It may yet cover them by lineage, but
+     * usually there are few, and that is all that needs looking up.
+     */
+    public ClockMap notPlainlyIn(ClockMap other) {
+        long[] theirs = other.ticksAlong(this);
+        return keep(i -> theirs[i] < ticks[i]);
+    }
+
+    /** The heads that are held. */
+    public ClockMap headsIn(Coverage held) {
+        return keep(i -> held.covers(clocks[i], ticks[i]));
     }
 
     public int size() {
@@ -108,9 +119,9 @@ public final class ClockMap {
     }
 
     public List<Tag> heads() {
-        return IntStream.range(0, size())
-                .mapToObj(i -> new Tag(clocks[i], ticks[i]))
-                .toList();
+        Tag[] heads = new Tag[size()];
+        Arrays.setAll(heads, i -> new Tag(clocks[i], ticks[i]));
+        return List.of(heads);
     }
 
     public void writeTo(ByteWriter out) {
@@ -138,23 +149,21 @@ public final class ClockMap {
 
     /** Writes this map for a reader who has {@code base}: a byte or two for a clock in both, in place of a dozen. */
     public void writeChanges(ClockMap base, ByteWriter out) {
+        long[] mine = ticksAlong(base);
         for (int i = 0; i < base.size(); i++) {
-            long tick = headTick(base.clocks[i]);
-            out.varLong(tick < base.ticks[i] ? 0 : 1 + tick - base.ticks[i]);
+            out.varLong(mine[i] < base.ticks[i] ? 0 : 1 + mine[i] - base.ticks[i]);
         }
-        of(heads().stream().filter(head -> !base.isAtOrBefore(head)).toList()).writeTo(out);
+        long[] theirs = base.ticksAlong(this);
+        keep(i -> theirs[i] == 0 || theirs[i] > ticks[i]).writeTo(out);
     }
 
     public static ClockMap readChanges(ClockMap base, ByteReader in) {
-        List<Tag> heads = new ArrayList<>(base.size());
+        long[] ticks = new long[base.size()];
         for (int i = 0; i < base.size(); i++) {
             long change = in.upTo(ByteReader.MAX_TICK - base.ticks[i] + 1);
-            if (change > 0) {
-                heads.add(new Tag(base.clocks[i], base.ticks[i] + change - 1));
-            }
+            ticks[i] = change == 0 ? 0 : base.ticks[i] + change - 1;
         }
-        heads.addAll(readFrom(in).heads());
-        return of(heads);
+        return new ClockMap(base.clocks, ticks).keep(i -> ticks[i] > 0).union(readFrom(in));
     }
 
     @Override
@@ -172,21 +181,45 @@ public final class ClockMap {
         return heads().toString();
     }
 
-    private boolean isAtOrBefore(Tag tag) {
-        long tick = headTick(tag.clock());
-        return tick > 0 && tick <= tag.tick();
+    /** This map's head tick for each of the other's clocks, or 0. */
+    private long[] ticksAlong(ClockMap other) {
+        long[] along = new long[other.size()];
+        for (int i = 0, at = 0; i < along.length && at < size(); i++) {
+            while (at < size() - 1 && clocks[at] < other.clocks[i]) {
+                at++;
+            }
+            along[i] = clocks[at] == other.clocks[i] ? ticks[at] : 0;
+        }
+        return along;
     }
 
-    private ClockMap with(List<Tag> newHeads, List<Clock> openings) {
-        TreeMap<Long, Tag> heads = new TreeMap<>();
-        heads().forEach(head -> heads.put(head.clock(), head));
-        newHeads.forEach(head -> heads.put(head.clock(), head));
-        for (Clock opening : openings) {
-            for (Tag parent : opening.parents()) {
-                // A clock held beyond the tick that its successor names has forked, and stays a head.
-                heads.remove(parent.clock(), parent);
+    private ClockMap keep(IntPredicate index) {
+        long[] keptClocks = new long[size()];
+        long[] keptTicks = new long[size()];
+        int kept = 0;
+        for (int i = 0; i < size(); i++) {
+            if (index.test(i)) {
+                keptClocks[kept] = clocks[i];
+                keptTicks[kept++] = ticks[i];
             }
         }
-        return of(heads.values());
+        return kept == size() ? this : new ClockMap(Arrays.copyOf(keptClocks, kept), Arrays.copyOf(keptTicks, kept));
+    }
+
+    /** The entries of both, whether or not they are all still heads. */
+    private ClockMap union(ClockMap other) {
+        if (isEmpty() || other.isEmpty()) {
+            return isEmpty() ? other : this;
+        }
+        List<Tag> entries = new ArrayList<>(heads());
+        entries.addAll(other.heads());
+        return of(entries);
+    }
+
+    /** A clock held beyond the tick that its successor names has forked, and stays a head. */
+    private ClockMap withoutParentsOf(List<Clock> openings) {
+        Set<Tag> parents = new HashSet<>();
+        openings.forEach(opening -> parents.addAll(opening.parents()));
+        return keep(i -> !parents.contains(new Tag(clocks[i], ticks[i])));
     }
 }

@@ -1,5 +1,6 @@
 package tideline.clock;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -38,9 +39,11 @@ public record Verdict(Kind kind, long missingWrites) {
         if (!held.covers(oldest)) {
             return new Verdict(Kind.BELOW_CUTOFF, missing);
         }
-        Coverage source = new Coverage(held.lineage(), newest);
+
         Kind kind = missing > 0 ? Kind.DELTA : Kind.CURRENT;
-        for (Tag head : heads.heads()) {
+        List<Tag> doubtful = heads.notPlainlyIn(newest).heads();
+        Coverage source = new Coverage(held.lineage(), doubtful.isEmpty() ? ClockMap.EMPTY : newest);
+        for (Tag head : doubtful) {
             if (!source.covers(head)) {
                 if (source.tickOf(head.clock()) == 0) {
                     return new Verdict(Kind.UNKNOWN, missing);

@@ -3,7 +3,6 @@ package tideline.sync.link;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.sync.Event;
 import tideline.sync.Role;
@@ -249,9 +248,7 @@ final class Link implements Connection.Listener, Peer {
             proceed();
         }
         ClockMap newest = context.newest();
-        Coverage held = context.coverage(newest);
-        ClockMap heads = ClockMap.of(
-                theirs.newest().heads().stream().filter(held::covers).toList());
+        ClockMap heads = theirs.newest().headsIn(context.coverage(newest));
         send(new Common(heads, newest.writtenBy(peer.name(), context.lineage())));
     }
 

@@ -216,9 +216,10 @@ final class Session implements Inbound.Link {
 
     private void credit(Holding holding) {
         outbound.credit(holding.newest());
-        parts.source().confirmations().confirm(heldByPeer());
-        if (isDepot()) {
-            parts.source().upkeep().noteHeldByDepot(heldByPeer());
+        Coverage held = heldByPeer();
+        parts.source().confirmations().confirm(held);
+        if (isDepot() && context.isDepot()) {
+            parts.source().upkeep().noteHeldByDepot(held);
         }
     }
 

@@ -20,6 +20,11 @@ public final class Confirmations {
         this.confirmed = confirmed.meet(context.coverage(written));
     }
 
+    /** This replica's own writes, apart from any that peers have given back to it since it started. */
+    public ClockMap written() {
+        return written;
+    }
+
     public ClockMap confirmed() {
         return confirmed;
     }

@@ -183,7 +183,7 @@ public final class Outbound {
         source.confirmations().confirm(held);
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
         long missing = given.missingWrites();
-        long relayed = missing - held.countMissing(source.confirmations().ownPartOf(extent.newest()));
+        long relayed = missing - held.countMissing(source.confirmations().written());
         boolean snapshot = given.kind() == Verdict.Kind.BELOW_CUTOFF;
         transfer = snapshot
                 ? new SnapshotSender(source, peer, request, held, missing)
@@ -208,7 +208,7 @@ public final class Outbound {
         }
         // A returning train has only its own writes to give, and need not learn who restarted while it was away.
         ClockMap suspects = writersMissing.equals(List.of(context.name())) ? common.yours() : theirs;
-        return suspects.heads().stream()
+        return suspects.notPlainlyIn(newest).heads().stream()
                 .filter(head -> !context.lineage().knows(head.clock()))
                 .toList();
     }
