@@ -77,6 +77,11 @@ public record ReplicaSpec(
         return new ReplicaSpec(name, role, data, http, link, flags, javaOptions, confined);
     }
 
+    /** Gives the process a lower priority than the lab's own, which stands for the network and the clients. */
+    public ReplicaSpec yielding() {
+        return new ReplicaSpec(name, role, data, http, link, flags, javaOptions, join(List.of("nice"), launcher));
+    }
+
     /** Where the process's output goes: beside its data, so that it outlives a wipe. */
     public Path logFile() {
         return data.resolveSibling(data.getFileName() + ".log");

@@ -59,6 +59,7 @@ public record Placement(List<String> hosts, int index, int firstPort, Path data,
                 hosts.size() == 1 ? ReplicaSpec.loopback(port) : new InetSocketAddress("0.0.0.0", port);
         return ReplicaSpec.at(name, Layout.role(name), data.resolve(name), ReplicaSpec.loopback(port + 1), link)
                 .withLauncher(launcher)
+                .yielding()
                 .withPeers(wires.stream().map(wire -> wire.proxy().address()).toList())
                 .withFlags(scenario.serveFlags().toArray(String[]::new))
                 .withJavaOptions(scenario.javaOptions().toArray(String[]::new));

@@ -29,11 +29,14 @@ final class Writer {
     private final Member member;
     private final Scenario.Load load;
     private final Caller caller;
+    private final Workload workload;
+    private final int writers;
     private final LongFunction<Edit> edits;
     private final double writesPerMilli;
     private final boolean isBeacon;
     private final LongAdder saved = new LongAdder();
     private int lastProbe;
+    private int nextAssetToLoad;
 
     Writer(Stage stage, Member member, Workload workload) {
         this.stage = stage;
@@ -41,10 +44,11 @@ final class Writer {
         this.load = stage.scenario().load();
         this.caller = new Caller(stage, member.name(), Request.WRITE);
         int index = stage.scenario().layout().indexOf(member.name());
+        this.workload = workload;
+        this.writers = stage.scenario().layout().replicas().size();
+        this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
         this.edits = workload.writer(index)::next;
-        this.writesPerMilli = load.writesPerSecond()
-                / 1e3
-                * Workload.shareOf(index, stage.scenario().layout().replicas().size());
+        this.writesPerMilli = load.writesPerSecond() / 1e3 * Workload.shareOf(index, writers);
         this.isBeacon = stage.markers().isBeacon(member.name());
         this.lastProbe = probeAt(stage.now());
     }
@@ -86,6 +90,7 @@ final class Writer {
         for (int i = 0; i < writes; i++) {
             batch.add(edits.apply(System.currentTimeMillis()));
         }
+        preload(batch, now);
         if (isBeacon) {
             batch.add(Markers.beacon(member.name(), now));
         }
@@ -98,6 +103,14 @@ final class Writer {
                     .ifPresent(reply -> stage.record().add(saved(reply, probe, confirmed)));
         } else if (!batch.isEmpty()) {
             post(batch, "");
+        }
+    }
+
+    /** The writers take the assets in turn. */
+    private void preload(List<Edit> batch, long now) {
+        long due = Math.min(load.assets(), load.assets() * now / Math.max(1, load.preloadMillis()));
+        for (; nextAssetToLoad < due && batch.size() < MAX_BATCH_WRITES; nextAssetToLoad += writers) {
+            batch.add(workload.preloaded(nextAssetToLoad, System.currentTimeMillis()));
         }
     }
 

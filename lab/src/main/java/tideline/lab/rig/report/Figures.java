@@ -41,9 +41,16 @@ final class Figures {
         this.returns = returns;
         this.rates = new Rates(history);
         long end = scenario.load().durationMillis();
-        long firstBack =
-                returns.stream().mapToLong(back -> back.away().to()).min().orElse(end);
-        long lastCurrent = returns.stream().mapToLong(Return::currentAt).max().orElse(0);
+        long firstBack = returns.stream()
+                .filter(Return::wasCutOff)
+                .mapToLong(back -> back.away().to())
+                .min()
+                .orElse(end);
+        long lastCurrent = returns.stream()
+                .filter(Return::wasCutOff)
+                .mapToLong(Return::currentAt)
+                .max()
+                .orElse(0);
         this.calm = new Period(firstBack / 2, firstBack);
         this.storm = new Period(firstBack, Math.min(end, lastCurrent));
     }
@@ -91,10 +98,10 @@ final class Figures {
 
     private Map<String, Summary.Returns> returnsByWay() {
         Map<String, Summary.Returns> ways = new LinkedHashMap<>();
-        ways.put("all", returns(_ -> true));
-        ways.put("by_delta", returns(back -> !back.bySnapshot()));
-        ways.put("by_snapshot", returns(Return::bySnapshot));
-        ways.put("from_several_depots", returns(back -> back.depotsUsed() > 1));
+        ways.put("all_that_were_cut_off", returns(Return::wasCutOff));
+        for (Return.Way way : Return.Way.values()) {
+            ways.put(way.toString(), returns(back -> back.way() == way));
+        }
         ways.values().removeIf(way -> way.count() == 0);
         return ways;
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,13 +39,15 @@ final class Plots {
 
     /** By the name of the file that each goes in. */
     Map<String, Chart> all() {
+        long firstBack =
+                returns.stream().mapToLong(back -> back.away().to()).min().orElse(0);
         Map<String, Chart> charts = new LinkedHashMap<>();
         charts.put(
                 "time-to-current",
                 perReturn(
                         "Seconds from link restored to current",
-                        "link restored at (s)",
-                        back -> new Point(back.away().to() / 1e3, back.seconds())));
+                        "link restored, in seconds after the first",
+                        back -> new Point((back.away().to() - firstBack) / 1e3, back.seconds())));
         charts.put(
                 "bytes",
                 perReturn(
@@ -65,12 +66,16 @@ final class Plots {
     }
 
     private Chart perReturn(String title, String xLabel, Function<Return, Point> point) {
-        Function<Predicate<Return>, List<Point>> dots =
-                way -> returns.stream().filter(way).map(point).toList();
-        return new Chart(title, xLabel)
-                .dots("delta", dots.apply(back -> !back.bySnapshot() && back.depotsUsed() <= 1))
-                .dots("snapshot", dots.apply(Return::bySnapshot))
-                .dots("delta from several depots", dots.apply(back -> !back.bySnapshot() && back.depotsUsed() > 1));
+        Chart chart = new Chart(title, xLabel);
+        for (Return.Way way : Return.Way.values()) {
+            chart.dots(
+                    way.toString().replace('_', ' '),
+                    returns.stream()
+                            .filter(back -> back.way() == way)
+                            .map(point)
+                            .toList());
+        }
+        return chart;
     }
 
     private Chart lag() {

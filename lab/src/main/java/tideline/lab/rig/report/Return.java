@@ -1,10 +1,13 @@
 package tideline.lab.rig.report;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tideline.lab.rig.check.Faults;
 import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.history.Entry.Did;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.Entry.Received;
 import tideline.lab.rig.history.Entry.Sampled;
@@ -12,23 +15,34 @@ import tideline.lab.rig.history.History;
 import tideline.lab.rig.scenario.Action;
 
 /**
- * A train's way back from being cut off from all its depots.
+ * A train's way back from being cut off from all its depots, or from being wiped.
  *
  * @param currentAt when a client was first told that it was current, or the end of its record if none ever was
  * @param bytes both ways, as its link proxies counted
  * @param received by its own counters, which take in the writes made while it caught up
- * @param depotsUsed how many depots sent it more than a greeting
  * @param floorSeconds the least time that its link's cap allowed for the bytes that it was sent
  */
 record Return(
         String train,
         Period away,
+        Way way,
         long currentAt,
         boolean arrived,
         long bytes,
         Received received,
-        int depotsUsed,
         double floorSeconds) {
+
+    enum Way {
+        BY_DELTA,
+        BY_DELTA_FROM_SEVERAL_DEPOTS,
+        BY_SNAPSHOT,
+        FROM_AN_EMPTY_DISK;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
 
     private static final long GREETING_BYTES = 256 << 10;
 
@@ -38,8 +52,14 @@ record Return(
     static List<Return> allIn(History history) {
         return history.scenario().layout().replicas().stream()
                 .skip(history.scenario().layout().depots())
-                .flatMap(train -> absences(history, train).flatMap(away -> measure(history, train, away).stream()))
+                .flatMap(train -> Stream.concat(
+                        absences(history, train).flatMap(away -> measure(history, train, away, false).stream()),
+                        wipes(history, train).flatMap(wipe -> measure(history, train, wipe, true).stream())))
                 .toList();
+    }
+
+    boolean wasCutOff() {
+        return way != Way.FROM_AN_EMPTY_DISK;
     }
 
     double awaySeconds() {
@@ -48,10 +68,6 @@ record Return(
 
     double seconds() {
         return (currentAt - away.to()) / 1e3;
-    }
-
-    boolean bySnapshot() {
-        return received.snapshots() > 0;
     }
 
     private static Stream<Period> absences(History history, String train) {
@@ -65,7 +81,14 @@ record Return(
                         cuts.stream().allMatch(link -> link.stream().anyMatch(cut -> cut.contains(away.middle()))));
     }
 
-    private static Optional<Return> measure(History history, String train, Period away) {
+    private static Stream<Period> wipes(History history, String train) {
+        List<Did> done = history.of(train, Did.class);
+        return IntStream.range(1, done.size())
+                .filter(i -> done.get(i - 1).action() == Action.WIPE)
+                .mapToObj(i -> new Period(done.get(i - 1).at(), done.get(i).at()));
+    }
+
+    private static Optional<Return> measure(History history, String train, Period away, boolean wiped) {
         List<Sampled> samples = history.of(train, Sampled.class);
         return History.lastBy(samples, Sampled::at, away.to()).map(before -> {
             Optional<Long> arrival = history.of(train, Glanced.class).stream()
@@ -78,21 +101,27 @@ record Return(
                     .findFirst()
                     .orElse(samples.getLast());
             long bytesIn = after.bytesIn() - before.bytesIn();
-            long depotsUsed = after.bytesFrom().entrySet().stream()
-                    .filter(from ->
-                            from.getValue() - before.bytesFrom().getOrDefault(from.getKey(), 0L) > GREETING_BYTES)
-                    .count();
             double megabits = capOf(history, train, away.to());
             return new Return(
                     train,
                     away,
+                    wiped ? Way.FROM_AN_EMPTY_DISK : wayBetween(before, after),
                     currentAt,
                     arrival.isPresent(),
                     bytesIn + after.bytesOut() - before.bytesOut(),
                     after.received().minus(before.received()),
-                    (int) depotsUsed,
                     megabits == 0 ? 0 : bytesIn * 8e-6 / megabits);
         });
+    }
+
+    private static Way wayBetween(Sampled before, Sampled after) {
+        if (after.received().snapshots() > before.received().snapshots()) {
+            return Way.BY_SNAPSHOT;
+        }
+        long depotsUsed = after.bytesFrom().entrySet().stream()
+                .filter(from -> from.getValue() - before.bytesFrom().getOrDefault(from.getKey(), 0L) > GREETING_BYTES)
+                .count();
+        return depotsUsed > 1 ? Way.BY_DELTA_FROM_SEVERAL_DEPOTS : Way.BY_DELTA;
     }
 
     private static double capOf(History history, String train, long time) {

@@ -12,7 +12,7 @@ import tideline.lab.rig.check.Finding;
  * <em>storm</em> lasts from then until the last is current.
  *
  * @param machines how many there were of each kind
- * @param returns by the way that trains caught up: all, by delta, by snapshot, and from several depots
+ * @param returns by the way that trains caught up
  * @param calmCosts by role, over the replicas that stayed connected
  * @param duplicateShare of all writes that arrived anywhere, by the replicas' own counters
  */

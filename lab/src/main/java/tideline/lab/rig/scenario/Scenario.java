@@ -16,10 +16,16 @@ public record Scenario(
 
     /**
      * @param assets the workload's N
+     * @param preloadMillis the time over which every asset is put once, on top of the rate; 0 to start empty
      * @param confirmedShare the share of probes that wait until a peer has them
      */
     public record Load(
-            int writesPerSecond, int assets, long durationMillis, long batchEveryMillis, double confirmedShare) {}
+            int writesPerSecond,
+            int assets,
+            long durationMillis,
+            long batchEveryMillis,
+            long preloadMillis,
+            double confirmedShare) {}
 
     /** How closely each replica is watched. Large fleets are watched less closely, to keep the record small. */
     public record Watch(

@@ -23,6 +23,7 @@ public final class ScenarioText {
             Map.entry("assets", "100000"),
             Map.entry("duration", "30s"),
             Map.entry("batch-every", "100ms"),
+            Map.entry("preload", "0s"),
             Map.entry("confirmed-share", "0"),
             Map.entry("probe-every", "100ms"),
             Map.entry("scan-every", "200ms"),
@@ -78,6 +79,7 @@ public final class ScenarioText {
                 number("assets"),
                 period("duration"),
                 period("batch-every"),
+                millis(setting("preload")),
                 Double.parseDouble(setting("confirmed-share")));
         var watch = new Scenario.Watch(
                 period("probe-every"),
