@@ -77,9 +77,10 @@ public record ReplicaSpec(
         return new ReplicaSpec(name, role, data, http, link, flags, javaOptions, confined);
     }
 
-    /** Gives the process a lower priority than the lab's own, which stands for the network and the clients. */
+    /** Makes the process give way to others when the machine is short of cores. */
     public ReplicaSpec yielding() {
-        return new ReplicaSpec(name, role, data, http, link, flags, javaOptions, join(List.of("nice"), launcher));
+        return new ReplicaSpec(
+                name, role, data, http, link, flags, javaOptions, join(List.of("nice", "-n", "10"), launcher));
     }
 
     /** Where the process's output goes: beside its data, so that it outlives a wipe. */

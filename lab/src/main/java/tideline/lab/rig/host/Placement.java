@@ -13,6 +13,7 @@ import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.rig.scenario.Layout;
 import tideline.lab.rig.scenario.Scenario;
+import tideline.sync.Role;
 
 /**
  * Where the replicas of a run are. The hosts agree on it without talking: a host's n-th replica listens for links on
@@ -57,11 +58,13 @@ public record Placement(List<String> hosts, int index, int firstPort, Path data,
     private ReplicaSpec spec(String name, int port, List<Wire> wires, Scenario scenario) {
         InetSocketAddress link =
                 hosts.size() == 1 ? ReplicaSpec.loopback(port) : new InetSocketAddress("0.0.0.0", port);
-        return ReplicaSpec.at(name, Layout.role(name), data.resolve(name), ReplicaSpec.loopback(port + 1), link)
+        ReplicaSpec spec = ReplicaSpec.at(
+                        name, Layout.role(name), data.resolve(name), ReplicaSpec.loopback(port + 1), link)
                 .withLauncher(launcher)
-                .yielding()
                 .withPeers(wires.stream().map(wire -> wire.proxy().address()).toList())
                 .withFlags(scenario.serveFlags().toArray(String[]::new))
                 .withJavaOptions(scenario.javaOptions().toArray(String[]::new));
+        // In a real fleet no train takes cores from a depot, or from the network that the rig's proxies stand for.
+        return spec.role() == Role.TRAIN ? spec.yielding() : spec;
     }
 }
