@@ -12,3 +12,4 @@
 | A block was closed only after the write that overfilled it, so bodies of very long or very many names could make one that readers refuse. | Reading the writer's limits against the reader's. | A write is weighed before it goes in, and a lone giant is read back. `BlocksTest.bodiesThatAreAllNamesFit`. |
 | A train that was catching up counted its download as writes still to send, with minutes left | looking at the page of a real train on a slow link | the sender leaves out what it logged from that peer |
 | One flipped bit in a record type in RocksDB's manifest made `open` spin for ever | `FlippedBitsTest`, at 150 flips a file | check the record types first, and treat a bad one as damage |
+| A replica killed on a full disk could not start: replay insisted on flushing a backlog that had fitted in memory before | batches written until a small file system filled up, then `kill -9` | replay holds up to three backlogs in memory while the disk is full |

@@ -8,6 +8,7 @@ import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
+import tideline.record.DiskFullException;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -90,13 +91,18 @@ public final class RocksStore implements Store {
     @Override
     public void apply(List<Block> blocks) {
         makeRoom(budget.backlogBytes());
-        if (blocks.stream().mapToLong(Block::rawBytes).sum() >= budget.flushBytes() / 2) {
-            backlogUntilNanos = System.nanoTime() + BACKLOG_LINGER_NANOS;
+        show(blocks);
+    }
+
+    @Override
+    public void replay(List<Block> blocks) {
+        try {
+            makeRoom(budget.backlogBytes());
+        } catch (DiskFullException _) {
+            // Room for all that local writes may pile up, and for the remote ones that were waiting behind them.
+            makeRoom(3 * budget.backlogBytes());
         }
-        List<Spans> spans = blocks.stream().map(Block::spans).toList();
-        long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
-        tiers.add(blockFolder.fold(blocks), applied -> applied.advance(spans, highestStamp));
-        flushIfDue();
+        show(blocks);
     }
 
     @Override
@@ -139,6 +145,16 @@ public final class RocksStore implements Store {
 
     private ContentsView openView() {
         return new ContentsView(tiers.retain(), hot);
+    }
+
+    private void show(List<Block> blocks) {
+        if (blocks.stream().mapToLong(Block::rawBytes).sum() >= budget.flushBytes() / 2) {
+            backlogUntilNanos = System.nanoTime() + BACKLOG_LINGER_NANOS;
+        }
+        List<Spans> spans = blocks.stream().map(Block::spans).toList();
+        long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
+        tiers.add(blockFolder.fold(blocks), applied -> applied.advance(spans, highestStamp));
+        flushIfDue();
     }
 
     private void makeRoom(long limitBytes) {

@@ -49,6 +49,11 @@ public interface Store extends AutoCloseable {
     /** Shows logged blocks, given in log order, at one instant. Large batches cost less a write. On the remote thread. */
     void apply(List<Block> blocks);
 
+    /** As {@link #apply}, at a start. What was held in memory on a full disk before a crash must fit there again. */
+    default void replay(List<Block> blocks) {
+        apply(blocks);
+    }
+
     /** The most that one {@link #apply} should be given, as a sum of {@link Block#rawBytes}. */
     long batchLimitBytes();
 

@@ -53,6 +53,21 @@ class DiskFaultsIT {
         }
     }
 
+    /** The smaller heap stands for the backlog that piles up while the store cannot flush. */
+    @Test
+    void aReplicaStartsOnAFullDiskWithMoreToReplayThanItWouldUsuallyHold() throws Exception {
+        try (var disk = Mount.tmpfs(dir.resolve("disk"), "64m");
+                var depot = replica("depot", Role.DEPOT, disk.path());
+                var smaller = new ReplicaProcess(depot.spec().withJavaOptions("-Xmx112m"))) {
+            depot.start();
+            notes.write(depot.api(), 160, 100_000);
+            depot.kill();
+            disk.fill();
+            smaller.start();
+            notes.assertAllOn(smaller.api());
+        }
+    }
+
     @Test
     void aTrainWithAFullDiskIsNotCurrentAndCatchesUpOnceThereIsRoom() throws Exception {
         try (var disk = Mount.tmpfs(dir.resolve("disk"), "64m");

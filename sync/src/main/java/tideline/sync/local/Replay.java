@@ -68,7 +68,7 @@ public final class Replay {
             }
             position = found.next();
             if (!batch.isEmpty() && (batchBytes >= store.batchLimitBytes() || position >= extent.end())) {
-                store.apply(List.copyOf(batch));
+                store.replay(List.copyOf(batch));
                 batch.clear();
                 batchBytes = 0;
             }
