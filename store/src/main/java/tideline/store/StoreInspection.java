@@ -1,5 +1,6 @@
 package tideline.store;
 
+import tideline.store.work.Workers;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.function.LongConsumer;
@@ -12,7 +13,8 @@ import tideline.store.rocks.Database;
 public record StoreInspection(ClockMap map, long records) {
     /** @throws StoreDamagedException at the first damage */
     public static StoreInspection of(Path folder, Lineage lineage, LongConsumer progress) {
-        try (Tiers tiers = new Tiers(Database.openVerified(folder), lineage);
+        try (Workers workers = new Workers("inspect", 1);
+                Tiers tiers = new Tiers(Database.openVerified(folder), lineage, workers);
                 View view = tiers.view()) {
             long records = 0;
             for (Iterator<Merged> all = view.all(null); all.hasNext(); all.next()) {
