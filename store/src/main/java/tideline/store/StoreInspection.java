@@ -1,6 +1,5 @@
 package tideline.store;
 
-import tideline.store.work.Workers;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.function.LongConsumer;
@@ -8,6 +7,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.Merged;
 import tideline.store.rocks.Database;
+import tideline.store.work.Workers;
 
 /** What reading the whole of a store showed. Nothing on disk is changed, and no replica may be running on it. */
 public record StoreInspection(ClockMap map, long records) {
@@ -15,7 +15,7 @@ public record StoreInspection(ClockMap map, long records) {
     public static StoreInspection of(Path folder, Lineage lineage, LongConsumer progress) {
         try (Workers workers = new Workers("inspect", 1);
                 Tiers tiers = new Tiers(Database.openVerified(folder), lineage, workers);
-                View view = tiers.view()) {
+                View view = new ContentsView(tiers.retain(), new HotRecords(0))) {
             long records = 0;
             for (Iterator<Merged> all = view.all(null); all.hasNext(); all.next()) {
                 records++;
