@@ -20,8 +20,6 @@ import tideline.sync.Role;
 /** One run's scratch folder, certificates, replicas and links. Closing it leaves nothing behind. */
 final class Site implements AutoCloseable {
 
-    private static final int TRAIN_CORES = 4;
-
     private final Path root;
     private final Workload workload;
     private final SiteOptions options;
@@ -40,13 +38,6 @@ final class Site implements AutoCloseable {
                 : Files.createDirectories(options.profile).toAbsolutePath();
         this.authority = Authority.create(root.resolve("certs"), "bench");
         this.expected = new Expected(workload);
-    }
-
-    /** A train has four cores: the machine's last four, or the four before them, and so on, but never the first four. */
-    static String coresOfTrain(int number) {
-        int cores = Runtime.getRuntime().availableProcessors();
-        int first = cores - TRAIN_CORES * (1 + number % Math.max(1, cores / TRAIN_CORES - 1));
-        return Math.max(0, first) + "-" + (first + TRAIN_CORES - 1);
     }
 
     Workload workload() {
@@ -85,12 +76,12 @@ final class Site implements AutoCloseable {
 
     /** Not yet started, and its link is cut. */
     Train train(int number, ReplicaProcess depot, String... flags) throws IOException {
-        return trainOn(coresOfTrain(number), number, depot, flags);
+        return trainOn(Cores.ofTrain(number), number, depot, flags);
     }
 
     /** As {@link #train}, but on the cores that no other train uses, where a storm of them cannot starve it. */
     Train trainBesideDepot(int number, ReplicaProcess depot) throws IOException {
-        return trainOn("0-" + (TRAIN_CORES - 1), number, depot);
+        return trainOn(Cores.leftToTheDepot(), number, depot);
     }
 
     List<ReplicaProcess> replicas() {

@@ -35,7 +35,7 @@ final class TarantoolBench extends Benchmark {
         }
         report.put("writes", writes);
         int port = Ports.freeBlock(2);
-        List<String> onFourCores = List.of("taskset", "-c", Site.coresOfTrain(0));
+        List<String> onFourCores = List.of("taskset", "-c", Cores.ofTrain(0));
         try (TarantoolNode source = new TarantoolNode(site.folderOf("source"), List.of(), port);
                 TarantoolNode replica = new TarantoolNode(site.folderOf("replica"), onFourCores, port + 1, port)) {
             replica.ask("unlink");

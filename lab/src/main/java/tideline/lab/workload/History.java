@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,8 +23,8 @@ import tideline.record.Write;
  * The tagged writes of a whole fleet, in the order in which they would reach a depot, 30,000 to each second.
  *
  * <p>Wall clocks are skewed, and a write takes a quarter of a second to reach the other writers, so stamps arrive out
- * of order and popular records have real conflicts. One thread decides who writes what, which is cheap; the stretches
- * that it returns make their bodies on any thread.
+ * of order and popular records have real conflicts. The caller's thread decides who writes what, a second looks
+ * up what each write replaces, and the stretches that are returned make their bodies on any number more.
  */
 public final class History {
     private static final int MAX_SKEW_MILLIS = 100;
@@ -32,9 +33,9 @@ public final class History {
     /** Longer than any two wall clocks differ, so every stamp outranks the writes that its writer has seen. */
     private static final int SPREAD_MILLIS = 250;
 
-    private record Planned(Action action, Tag tag, long stamp, List<Replaced> replaces) {}
+    private record Planned(Action action, Tag tag, long stamp, long arrivalMillis) {}
 
-    private record Spreading(Planned write, KeptValues into, long arrivalMillis) {}
+    private record Spreading(Planned write, List<Replaced> replaces, KeptValues into) {}
 
     private final Workload workload;
     private final Lineage lineage;
@@ -44,6 +45,7 @@ public final class History {
     private final KeptValues defects;
     private final @Nullable KeptValues assets;
     private final Queue<Spreading> spreading = new ArrayDeque<>();
+    private CompletableFuture<?> lookingUp = CompletableFuture.completedFuture(null);
     private long count;
 
     /** @param lineage learns the writers' clocks as they open */
@@ -83,38 +85,47 @@ public final class History {
             plan.add(plan(origins.get(writerAt.applyAsInt(i))));
         }
         long bodySeed = random.nextLong();
-        return () -> {
-            SplittableRandom values = new SplittableRandom(bodySeed);
-            return plan.stream().map(planned -> withBody(planned, values)).toList();
-        };
+        CompletableFuture<List<List<Replaced>>> replaces = lookingUp.thenApplyAsync(
+                _ -> plan.stream().map(this::lookUpReplaced).toList(),
+                Thread.ofPlatform().daemon()::start);
+        lookingUp = replaces;
+        return () -> withBodies(plan, replaces.join(), new SplittableRandom(bodySeed));
     }
 
     private Planned plan(Origin origin) {
         long nowMillis = nowMillis();
         count++;
-        Action action = origin.writer.nextAction();
-        Tag tag = origin.nextTag();
         long stamp = origin.nextStamp(nowMillis - random.nextInt(MAX_JITTER_MILLIS));
-        KeptValues kept = action.kind() == Kind.READING ? assets : defects;
-        if (kept == null) {
-            return new Planned(action, tag, stamp, List.of());
-        }
-        while (!spreading.isEmpty() && spreading.peek().arrivalMillis() <= nowMillis) {
-            Spreading arrived = spreading.remove();
-            Planned write = arrived.write();
-            arrived.into().spread(write.action(), write.tag(), write.stamp(), write.replaces());
-        }
-        Planned planned = new Planned(action, tag, stamp, kept.replacedBy(action, tag.clock()));
-        spreading.add(new Spreading(planned, kept, nowMillis + SPREAD_MILLIS));
-        return planned;
+        return new Planned(origin.writer.nextAction(), origin.nextTag(), stamp, nowMillis);
     }
 
-    private Write withBody(Planned planned, SplittableRandom values) {
-        // The client read its watch a moment before its replica did.
-        long seenMillis = Stamps.millis(planned.stamp()) - values.nextInt(4);
-        Edit edit = workload.bodies().edit(planned.action(), values, seenMillis);
-        return new Write(
-                planned.tag(), planned.stamp(), edit.op(), edit.merge(), edit.key(), edit.fields(), planned.replaces());
+    private List<Replaced> lookUpReplaced(Planned write) {
+        KeptValues kept = write.action().kind() == Kind.READING ? assets : defects;
+        if (kept == null) {
+            return List.of();
+        }
+        while (!spreading.isEmpty()
+                && spreading.peek().write().arrivalMillis() + SPREAD_MILLIS <= write.arrivalMillis()) {
+            Spreading spread = spreading.remove();
+            Planned earlier = spread.write();
+            spread.into().spread(earlier.action(), earlier.tag(), earlier.stamp(), spread.replaces());
+        }
+        List<Replaced> replaces = kept.replacedBy(write.action(), write.tag().clock());
+        spreading.add(new Spreading(write, replaces, kept));
+        return replaces;
+    }
+
+    private List<Write> withBodies(List<Planned> plan, List<List<Replaced>> replaces, SplittableRandom values) {
+        List<Write> writes = new ArrayList<>(plan.size());
+        for (Planned planned : plan) {
+            // The client read its watch a moment before its replica did.
+            long seenMillis = Stamps.millis(planned.stamp()) - values.nextInt(4);
+            Edit edit = workload.bodies().edit(planned.action(), values, seenMillis);
+            List<Replaced> replaced = replaces.get(writes.size());
+            writes.add(new Write(
+                    planned.tag(), planned.stamp(), edit.op(), edit.merge(), edit.key(), edit.fields(), replaced));
+        }
+        return writes;
     }
 
     /** One writer's replica. */

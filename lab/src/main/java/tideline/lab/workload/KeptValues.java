@@ -85,6 +85,7 @@ final class KeptValues {
     }
 
     /** Drops some parts of all that one clock wrote, up to and including a tag. */
+    @SuppressWarnings("ReferenceEquality") // an unchanged tail is shared, not copied
     private static @Nullable Held without(@Nullable Held held, Tag through, int parts) {
         if (held == null) {
             return null;
@@ -92,6 +93,9 @@ final class KeptValues {
         boolean hit = held.tag().clock() == through.clock() && held.tag().tick() <= through.tick();
         int left = hit ? held.parts() & ~parts : held.parts();
         Held older = without(held.older(), through, parts);
+        if (left == held.parts() && older == held.older()) {
+            return held;
+        }
         return left == 0 ? older : new Held(held.tag(), held.stamp(), left, older);
     }
 }

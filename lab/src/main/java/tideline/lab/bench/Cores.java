@@ -1,0 +1,45 @@
+package tideline.lab.bench;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Deals out the cores that this process may use, four to a train, as {@code taskset} names them. */
+final class Cores {
+    private static final int EACH = 4;
+    private static final String LABEL = "Cpus_allowed_list:";
+
+    private Cores() {}
+
+    /** The last four, or the four before them, and so on. Trains share cores rather than take the first four. */
+    static String ofTrain(int number) throws IOException {
+        List<Integer> allowed = allowed();
+        int sets = Math.max(1, allowed.size() / EACH - 1);
+        return fourOf(allowed, Math.max(0, allowed.size() - EACH * (1 + number % sets)));
+    }
+
+    static String leftToTheDepot() throws IOException {
+        return fourOf(allowed(), 0);
+    }
+
+    private static String fourOf(List<Integer> allowed, int from) {
+        return allowed.stream().skip(from).limit(EACH).map(String::valueOf).collect(joining(","));
+    }
+
+    private static List<Integer> allowed() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith(LABEL))
+                .flatMap(line ->
+                        Arrays.stream(line.substring(LABEL.length()).strip().split(",", -1)))
+                .map(range -> range.split("-", -1))
+                .flatMap(ends -> IntStream.rangeClosed(
+                                Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                        .boxed())
+                .toList();
+    }
+}
