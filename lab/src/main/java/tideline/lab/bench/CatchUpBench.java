@@ -15,7 +15,7 @@ final class CatchUpBench extends Benchmark {
     @Option(names = "--writes", description = "The backlog. Ten minutes are 18 million.")
     private long writes = 18_000_000;
 
-    @Option(names = "--trains", description = "How many return together, each confined to four cores.")
+    @Option(names = "--trains", description = "How many return together.")
     private int trains = 1;
 
     @Option(

@@ -9,26 +9,25 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Deals out the cores that this process may use, four to a train, as {@code taskset} names them. */
+/** Deals out the cores that this process may use, as {@code taskset} names them. */
 final class Cores {
-    private static final int EACH = 4;
     private static final String LABEL = "Cpus_allowed_list:";
 
     private Cores() {}
 
-    /** The last four, or the four before them, and so on. Trains share cores rather than take the first four. */
-    static String ofTrain(int number) throws IOException {
+    /** The last so many, or those before them, and so on. Trains share cores rather than take the first set. */
+    static String ofTrain(int number, int each) throws IOException {
         List<Integer> allowed = allowed();
-        int sets = Math.max(1, allowed.size() / EACH - 1);
-        return fourOf(allowed, Math.max(0, allowed.size() - EACH * (1 + number % sets)));
+        int sets = Math.max(1, allowed.size() / each - 1);
+        return text(allowed, Math.max(0, allowed.size() - each * (1 + number % sets)), each);
     }
 
-    static String leftToTheDepot() throws IOException {
-        return fourOf(allowed(), 0);
+    static String leftToTheDepot(int each) throws IOException {
+        return text(allowed(), 0, each);
     }
 
-    private static String fourOf(List<Integer> allowed, int from) {
-        return allowed.stream().skip(from).limit(EACH).map(String::valueOf).collect(joining(","));
+    private static String text(List<Integer> allowed, int from, int count) {
+        return allowed.stream().skip(from).limit(count).map(String::valueOf).collect(joining(","));
     }
 
     private static List<Integer> allowed() throws IOException {

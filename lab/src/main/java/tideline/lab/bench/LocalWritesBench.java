@@ -29,7 +29,7 @@ final class LocalWritesBench extends Benchmark {
                 .mapToObj(group -> new Clients(site, train.api(), group, 10))
                 .toList();
 
-        Progress.say("sending batches to a train on four cores");
+        Progress.say("sending batches to a train");
         Latencies batches = flatOut(clients.subList(0, BATCH_CLIENTS), each -> each.send(each.next(BATCH)));
         report.put("batched_writes_per_second", batches.count() * BATCH / seconds);
         batches.reportTo(report, "batch");

@@ -57,6 +57,10 @@ final class Site implements AutoCloseable {
         return expected;
     }
 
+    String coresOfTrain(int number) throws IOException {
+        return Cores.ofTrain(number, options.trainCores);
+    }
+
     Path folderOf(String name) {
         return root.resolve(name);
     }
@@ -76,12 +80,12 @@ final class Site implements AutoCloseable {
 
     /** Not yet started, and its link is cut. */
     Train train(int number, ReplicaProcess depot, String... flags) throws IOException {
-        return trainOn(Cores.ofTrain(number), number, depot, flags);
+        return trainOn(coresOfTrain(number), number, depot, flags);
     }
 
     /** As {@link #train}, but on the cores that no other train uses, where a storm of them cannot starve it. */
     Train trainBesideDepot(int number, ReplicaProcess depot) throws IOException {
-        return trainOn(Cores.leftToTheDepot(), number, depot);
+        return trainOn(Cores.leftToTheDepot(options.trainCores), number, depot);
     }
 
     List<ReplicaProcess> replicas() {

@@ -22,6 +22,9 @@ final class SiteOptions {
     @Option(names = "--rate", description = "Writes a second that go on meanwhile.")
     int rate = Workload.WRITES_PER_SECOND;
 
+    @Option(names = "--train-cores", description = "How many cores each train is confined to.")
+    int trainCores = 4;
+
     @Option(names = "--dir", description = "Where to put the replicas' folders while it runs.")
     Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 

@@ -35,9 +35,9 @@ final class TarantoolBench extends Benchmark {
         }
         report.put("writes", writes);
         int port = Ports.freeBlock(2);
-        List<String> onFourCores = List.of("taskset", "-c", Cores.ofTrain(0));
+        List<String> asATrain = List.of("taskset", "-c", site.coresOfTrain(0));
         try (TarantoolNode source = new TarantoolNode(site.folderOf("source"), List.of(), port);
-                TarantoolNode replica = new TarantoolNode(site.folderOf("replica"), onFourCores, port + 1, port)) {
+                TarantoolNode replica = new TarantoolNode(site.folderOf("replica"), asATrain, port + 1, port)) {
             replica.ask("unlink");
             long end = load(site, source);
             time(source, replica, end, report);
