@@ -13,3 +13,4 @@
 | A train that was catching up counted its download as writes still to send, with minutes left | looking at the page of a real train on a slow link | the sender leaves out what it logged from that peer |
 | One flipped bit in a record type in RocksDB's manifest made `open` spin for ever | `FlippedBitsTest`, at 150 flips a file | check the record types first, and treat a bad one as damage |
 | A replica killed on a full disk could not start: replay insisted on flushing a backlog that had fitted in memory before | batches written until a small file system filled up, then `kill -9` | replay holds up to three backlogs in memory while the disk is full |
+| A source with an old disk, asked again on one link, could not place a clock of its own that the requester had learnt since: it resent writes, or forced a needless snapshot | the simulator, holding each verdict against what the requester really had (2% of seeds) | each request names the source's own writes, and an inquiry asks for all at once |

@@ -71,7 +71,7 @@ final class StandIn implements AutoCloseable {
 
     /** Asks for a verdict. No transfer starts until it is accepted. */
     Ruling ask(ClockMap held) throws IOException, InterruptedException {
-        send(new Request(++stream, held, 0, 0));
+        send(new Request(++stream, held, ClockMap.EMPTY, 0, 0));
         return await(Ruling.class);
     }
 

@@ -113,7 +113,7 @@ final class Impostor implements Connection {
         return switch (below(20)) {
             case 0 -> below(8) == 0 ? hello() : holding();
             case 1, 2 -> new Heartbeat(signed(), signed(), signed(), wild(), wild(), stance());
-            case 3, 4 -> new Request(++ourStream, map(), wild(), wild());
+            case 3, 4 -> new Request(++ourStream, map(), map(), wild(), wild());
             case 5 -> new Ancestry(ourStream, List.of(new Clock(wild(), "impostor", tags())), flag());
             case 6, 7 -> new Ack(ourStream, below(4) == 0 ? wild() : 0);
             case 8 -> flag() ? new Cancel(ourStream) : new End(theirStream);

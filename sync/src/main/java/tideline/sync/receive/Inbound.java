@@ -90,9 +90,11 @@ public final class Inbound {
             Staging staged = sink.installation().resumable();
             phase = new Asked(sink.turn().round(), false);
             nextAskMillis = context.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
+            ClockMap newest = context.newest();
             peer.send(new Request(
                     ++stream,
-                    context.newest(),
+                    newest,
+                    newest.writtenBy(peer.name(), context.lineage()),
                     staged == null ? 0 : staged.id(),
                     staged == null ? 0 : staged.chunks()));
         }

@@ -172,7 +172,7 @@ public final class Outbound {
     private void judge(Request request, Coverage held) {
         Extent extent = context.log().extent();
         if (inquiry == Inquiry.NOT_MADE) {
-            List<Tag> doubtful = doubtfulHeads(request.newest(), held, extent.newest());
+            List<Tag> doubtful = doubtfulHeads(request, held, extent.newest());
             if (!doubtful.isEmpty()) {
                 inquiry = Inquiry.WAITING;
                 peer.send(new AncestryWanted(stream, doubtful));
@@ -196,7 +196,7 @@ public final class Outbound {
     }
 
     /** The peer's unknown heads that might descend from writes which it seems to lack. */
-    private List<Tag> doubtfulHeads(ClockMap theirs, Coverage held, ClockMap newest) {
+    private List<Tag> doubtfulHeads(Request request, Coverage held, ClockMap newest) {
         List<String> writersMissing = newest.heads().stream()
                 .filter(head -> !held.covers(head))
                 .map(head -> context.lineage().require(head.clock()).writer())
@@ -207,8 +207,16 @@ public final class Outbound {
             return List.of();
         }
         // A returning train has only its own writes to give, and need not learn who restarted while it was away.
-        ClockMap suspects = writersMissing.equals(List.of(context.name())) ? common.yours() : theirs;
-        return suspects.notPlainlyIn(newest).heads().stream()
+        if (writersMissing.equals(List.of(context.name()))
+                && unknownAmong(request.yours()).isEmpty()) {
+            return List.of();
+        }
+        // All at once, since more may be logged here before the answer comes, and there is no second inquiry.
+        return unknownAmong(request.newest().notPlainlyIn(newest));
+    }
+
+    private List<Tag> unknownAmong(ClockMap map) {
+        return map.heads().stream()
                 .filter(head -> !context.lineage().knows(head.clock()))
                 .toList();
     }

@@ -95,6 +95,7 @@ public final class Codec {
             }
             case Request m -> {
                 writeNewest(m.newest(), out.oneByte('R').varLong(m.stream()));
+                m.yours().writeTo(out);
                 out.fixedLong(m.snapshotId()).varLong(m.stagedChunks());
             }
             case Ancestry m ->
@@ -145,7 +146,8 @@ public final class Codec {
             case 'C' -> new Common(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
             case 'B' ->
                 new Heartbeat(in.signedLong(), in.signedLong(), in.signedLong(), count(in), count(in), readStance(in));
-            case 'R' -> new Request(count(in), readNewest(in), in.fixedLong(), count(in));
+            case 'R' ->
+                new Request(count(in), readNewest(in), bounded(ClockMap.readFrom(in)), in.fixedLong(), count(in));
             case 'L' -> new Ancestry(count(in), in.list(Clock::readFrom), in.bool());
             case 'A' -> new Ack(count(in), count(in));
             case 'X' -> new Cancel(count(in));

@@ -61,8 +61,12 @@ public sealed interface Message {
         long stream();
     }
 
-    /** @param stagedChunks how much of the snapshot {@code snapshotId} the requester has already; often none */
-    record Request(long stream, ClockMap newest, long snapshotId, long stagedChunks) implements ToSource {}
+    /**
+     * @param yours the part of {@code newest} that the source wrote, which it cannot pick out if its disk is old
+     * @param stagedChunks how much of the snapshot {@code snapshotId} the requester has already; often none
+     */
+    record Request(long stream, ClockMap newest, ClockMap yours, long snapshotId, long stagedChunks)
+            implements ToSource {}
 
     /** Parents before children, over as many messages as it takes. */
     record Ancestry(long stream, List<Clock> clocks, boolean last) implements ToSource {}
