@@ -20,6 +20,9 @@ import tideline.sync.WriteOutcome;
 final class Clients {
     private static final List<String> FIELDS = List.of("a", "b", "c");
 
+    /** Catch-ups and installs must not hold up a local write. Only a pause, or a slow disk, may. */
+    private static final long PROMPT_MILLIS = 1_000;
+
     private final Fleet fleet;
     private final Ledger ledger;
     private final RandomGenerator random;
@@ -55,6 +58,11 @@ final class Clients {
         process.loop()
                 .run(() -> process.replica().write(edits, outcome -> {
                     awaited.remove(process);
+                    long waitedMillis = fleet.nowMillis() - sentAtMillis;
+                    Violation.unless(
+                            waitedMillis < PROMPT_MILLIS || process.loop().wasHeldUpSince(sentAtMillis),
+                            "a write waited %d ms",
+                            waitedMillis);
                     switch (outcome) {
                         case WriteOutcome.Saved(List<Tag> tags) -> onSaved(machine, edits, tags);
                         case WriteOutcome.DiskFull() -> onRefused(machine, edits, sentAtMillis);

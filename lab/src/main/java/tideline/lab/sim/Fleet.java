@@ -131,10 +131,14 @@ final class Fleet {
         Violation.unless(timeline.runUntil(goal, PATIENCE.toMillis()), "waited in vain:%n%s", this);
     }
 
-    /** Ends all faults, and requires convergence. */
-    void converge() {
+    void endFaults() {
         network.heal();
         machines.forEach(Machine::repair);
+    }
+
+    /** Ends all faults, and requires convergence. */
+    void converge() {
+        endFaults();
         requireConvergence();
     }
 
@@ -173,6 +177,10 @@ final class Fleet {
         unsettled().ifPresent(problem -> {
             throw new Violation("at rest, %s:%n%s".formatted(problem, this));
         });
+    }
+
+    boolean allSayCurrent() {
+        return machines.stream().allMatch(machine -> machine.isUp() && machine.state() == State.CURRENT);
     }
 
     Machine at(String address) {
@@ -234,7 +242,7 @@ final class Fleet {
                 .allMatch(machine -> machine.isUp() && machine.shown().equals(all))) {
             return Optional.of("replicas differ");
         }
-        if (!machines.stream().allMatch(machine -> machine.state() == State.CURRENT)) {
+        if (!allSayCurrent()) {
             return Optional.of("not all say current");
         }
         if (!machines.stream().allMatch(machine -> machine.status().unsentWrites() == 0)) {

@@ -25,6 +25,8 @@ final class Hearsay {
     /** In the order in which they fall due. */
     private final List<Owed> owed = new ArrayList<>();
 
+    private WriteSet backlog = WriteSet.EMPTY;
+    private WriteSet lackedByPeer = WriteSet.EMPTY;
     private long heardMillis;
     private boolean greeted;
     private boolean up;
@@ -43,15 +45,18 @@ final class Hearsay {
         heardMillis = nowMillis;
     }
 
-    /** @param announced what the sender's map, or its log, held when it sent the message */
-    void heard(Message message, WriteSet announced, long nowMillis) {
+    void heard(Tap.Overheard overheard, long nowMillis) {
+        Message message = overheard.message();
+        WriteSet announced = overheard.announced();
         if (message instanceof Holding holding) {
             boolean vouches = peerRole == Role.DEPOT && !holding.restoring();
             owed.add(new Owed(announced, nowMillis + (greeted ? GRACE_MILLIS : 0), false, vouches));
+            backlog = greeted ? backlog : announced;
             greeted = true;
         } else if (message instanceof Heartbeat heartbeat) {
             peerWantsStream = heartbeat.stance().wantsStream();
             peerIsRestoring = heartbeat.stance().state() == State.RESTORING;
+            lackedByPeer = overheard.lacked();
             owed.add(new Owed(announced, nowMillis + GRACE_MILLIS, true, false));
             lapse();
         }
@@ -82,7 +87,17 @@ final class Hearsay {
     }
 
     boolean streamsFromRestoringDepot() {
-        return isToDepot() && peerIsRestoring && (weWantStream || peerWantsStream);
+        return isToDepot() && peerIsRestoring && isStreaming();
+    }
+
+    /** What the peer held when the link came up, until all of that has been crossed off. */
+    WriteSet backlog() {
+        return backlog;
+    }
+
+    /** The backlog that the depot at the other end was owed by a third, as of its last heartbeat. */
+    WriteSet lackedByDepot() {
+        return isToDepot() && isStreaming() ? lackedByPeer : WriteSet.EMPTY;
     }
 
     /** Whether the replica has shown all that the peer held at a time when that was a depot, and not restoring. */
@@ -91,6 +106,7 @@ final class Hearsay {
     }
 
     void crossOff(WriteSet shown) {
+        backlog = shown.containsAll(backlog) ? WriteSet.EMPTY : backlog;
         owed.removeIf(debt -> {
             boolean paid = shown.containsAll(debt.writes());
             vouched |= paid && debt.vouches();
@@ -106,8 +122,12 @@ final class Hearsay {
         return isOverdue(nowMillis) ? owed.getFirst().writes() : WriteSet.EMPTY;
     }
 
+    private boolean isStreaming() {
+        return weWantStream || peerWantsStream;
+    }
+
     private void lapse() {
-        if (!weWantStream && !peerWantsStream) {
+        if (!isStreaming()) {
             owed.removeIf(Owed::needsStream);
         }
     }

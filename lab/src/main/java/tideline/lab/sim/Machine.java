@@ -143,7 +143,8 @@ final class Machine implements VirtualLoop.Hardware {
     @Override
     public long laneDelayMillis(Lane lane) {
         int slowest = slowestMillis[lane.ordinal()];
-        return random.nextInt(slowest > 0 ? slowest : random.nextInt(20) == 0 ? 100 : 5);
+        return random.nextInt(
+                slowest > 0 ? slowest : random.nextInt(20) == 0 ? VirtualLoop.LONGEST_USUAL_DELAY_MILLIS : 5);
     }
 
     @Override
@@ -153,7 +154,7 @@ final class Machine implements VirtualLoop.Hardware {
             running.auditState();
             step.run();
             if (!running.hasEnded()) {
-                running.auditStorage();
+                running.storageAudit().check();
                 running.auditState();
             }
         } catch (PowerCut _) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tideline.log.LogLimits;
@@ -17,10 +18,12 @@ import tideline.sync.Tuning;
 final class RandomRun {
     private final Fleet fleet;
     private final RandomGenerator random;
+    private final boolean logsAreRoomy;
 
     private RandomRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
+        this.logsAreRoomy = random.nextInt(3) == 0;
     }
 
     /** @throws Violation if a check fails */
@@ -39,9 +42,12 @@ final class RandomRun {
         if (random.nextBoolean()) {
             nemesis.lieInWait();
         }
-        load(fleet.nowMillis() + random.nextInt(20_000, 90_000));
+        load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
+        if (logsAreRoomy) {
+            recoverUnderLoad();
+        }
         if (faults.stream().anyMatch(Fault::destroysData)) {
             fleet.converge();
         } else {
@@ -88,12 +94,25 @@ final class RandomRun {
 
     /** So small that the log is being truncated for most of the run. */
     private LogLimits anyLimits() {
-        return new LogLimits(oneOf(10_000, 10_000, 30_000, 600_000), oneOf(3_000, 20_000, 1 << 30), oneOf(500, 4_000));
+        return new LogLimits(
+                oneOf(10_000, 10_000, 30_000, 600_000),
+                logsAreRoomy ? 1 << 30 : oneOf(3_000, 20_000, 1 << 30),
+                oneOf(500, 4_000));
     }
 
-    private void load(long untilMillis) {
+    /**
+     * A real fleet's writes never stop, so recovery must not need them to. It does need a log that can hold what is
+     * written while one snapshot is sent.
+     */
+    private void recoverUnderLoad() {
+        fleet.endFaults();
+        load(fleet.nowMillis() + 60_000, fleet::allSayCurrent);
+        Violation.unless(fleet.allSayCurrent(), "no recovery within a minute under load:%n%s", fleet);
+    }
+
+    private void load(long untilMillis, BooleanSupplier enough) {
         int longestGapMillis = oneOf(300, 1_000, 4_000);
-        while (fleet.nowMillis() < untilMillis) {
+        while (fleet.nowMillis() < untilMillis && !enough.getAsBoolean()) {
             fleet.clients().write(fleet.anyMachine(), oneOf(1, 1, 1, 2, 6));
             fleet.runFor(Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 5 : longestGapMillis)));
         }

@@ -57,10 +57,6 @@ final class ReplicaProcess {
         }
     }
 
-    void auditStorage() {
-        Objects.requireNonNull(storageAudit).check();
-    }
-
     /** What would be on the disk if the process died now. */
     Machine.Image image() {
         // RocksDB also flushes when it sees fit.
@@ -81,12 +77,20 @@ final class ReplicaProcess {
         return storageAudit == null ? atStart.held() : storageAudit.held();
     }
 
-    WriteSet inLog() {
-        return Objects.requireNonNull(storageAudit).inLog();
+    Tap tap(Machine peer) {
+        return new Tap(fleet.ledger(), this, peer);
     }
 
-    Hearsay tap(Machine peer) {
-        return stateAudit.tap(peer.settings().role());
+    WriteSet backlogOwedByOthersThan(Hearsay link) {
+        return stateAudit.backlogOwedByOthersThan(link, store.shown().writes(), fleet.nowMillis());
+    }
+
+    StateAudit stateAudit() {
+        return stateAudit;
+    }
+
+    StorageAudit storageAudit() {
+        return Objects.requireNonNull(storageAudit);
     }
 
     VirtualLoop loop() {

@@ -1,6 +1,6 @@
 package tideline.lab.sim;
 
-import java.nio.ByteBuffer;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -8,8 +8,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Connection;
-import tideline.sync.wire.Codec;
-import tideline.sync.wire.Message;
 
 /**
  * One end of a simulated TCP connection, with the bytes that are on their way from it. They travel in pieces, so a cut
@@ -23,8 +21,7 @@ final class Socket implements Connection {
     private sealed interface Packet {
         record Connect() implements Packet {}
 
-        /** The last two parts are only for the receiver's {@link Hearsay}. */
-        record Frame(byte[] bytes, long sentAtMillis, Message message, WriteSet announced) implements Packet {}
+        record Frame(byte[] bytes, long sentAtMillis, Tap.Overheard overheard) implements Packet {}
 
         record Close() implements Packet {}
     }
@@ -35,8 +32,7 @@ final class Socket implements Connection {
     private final Machine remote;
     private final Socket other;
     private final Queue<Packet> outbound = new ArrayDeque<>();
-    private final Codec tap = new Codec();
-    private @Nullable Hearsay hearsay;
+    private @Nullable Tap tap;
     private @Nullable VirtualLoop loop;
     private @Nullable Listener listener;
     private boolean closed;
@@ -53,7 +49,7 @@ final class Socket implements Connection {
         this.other = new Socket(this);
         this.loop = from.loop();
         this.listener = listener;
-        this.hearsay = from.process().tap(to);
+        this.tap = from.process().tap(to);
         from.sockets().add(this);
         enqueue(new Packet.Connect());
     }
@@ -68,26 +64,14 @@ final class Socket implements Connection {
 
     @Override
     public void send(byte[]... parts) {
-        if (closed) {
-            return;
+        ByteArrayOutputStream frame = new ByteArrayOutputStream();
+        Arrays.stream(parts).forEach(frame::writeBytes);
+        byte[] bytes = frame.toByteArray();
+        Tap.Overheard overheard = tap().sent(bytes);
+        if (!closed) {
+            queuedBytes += LENGTH_PREFIX_BYTES + bytes.length;
+            enqueue(new Packet.Frame(bytes, timeline.nowMillis(), overheard));
         }
-        int length = 0;
-        for (byte[] part : parts) {
-            length += part.length;
-        }
-        ByteBuffer frame = ByteBuffer.allocate(length);
-        for (byte[] part : parts) {
-            frame.put(part);
-        }
-        queuedBytes += LENGTH_PREFIX_BYTES + length;
-        // Codecs remember maps in both directions, so each end's tap goes through all that its replica's codec does.
-        Message message = other.tap.decode(frame.array());
-        tap.encode(message);
-        hearsay().said(message);
-        WriteSet announced = message instanceof Message.Holding
-                ? machine.held()
-                : machine.process().inLog();
-        enqueue(new Packet.Frame(frame.array(), timeline.nowMillis(), message, announced));
     }
 
     @Override
@@ -103,7 +87,7 @@ final class Socket implements Connection {
     @Override
     public void close() {
         listener = null;
-        hearsay().end();
+        tap().closed();
         if (!closed) {
             shutDown(network.random().nextBoolean(), true);
         }
@@ -125,15 +109,15 @@ final class Socket implements Connection {
         return remote;
     }
 
-    private Hearsay hearsay() {
-        return Objects.requireNonNull(hearsay);
+    private Tap tap() {
+        return Objects.requireNonNull(tap);
     }
 
     private void fail() {
         if (!closed) {
             shutDown(true, false);
             tell(listener -> {
-                hearsay().end();
+                tap().closed();
                 listener.onClosed("connection reset");
             });
         }
@@ -220,7 +204,7 @@ final class Socket implements Connection {
             return;
         }
         loop = machine.loop();
-        hearsay = machine.process().tap(remote);
+        tap = machine.process().tap(remote);
         machine.sockets().add(this);
         loop.run(() -> listener = machine.replica().accept(this));
     }
@@ -233,14 +217,14 @@ final class Socket implements Connection {
             return;
         }
         tell(listener -> {
-            hearsay().heardBytes(timeline.nowMillis());
+            tap().receivedBytes(timeline.nowMillis());
             listener.onBytes(bytes);
         });
         if (completed != null) {
             timeline.mix(Arrays.hashCode(completed.bytes()));
             tell(listener -> {
-                hearsay().heard(completed.message(), completed.announced(), timeline.nowMillis());
-                network.delivered(remote, machine, completed.message());
+                tap().received(completed.overheard(), timeline.nowMillis());
+                network.delivered(remote, machine, completed.overheard().message());
                 listener.onFrame(completed.bytes());
             });
         }

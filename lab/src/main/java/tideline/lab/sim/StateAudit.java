@@ -19,7 +19,7 @@ final class StateAudit {
         this.neverRestored = neverRestored;
     }
 
-    Hearsay tap(Role peerRole) {
+    Hearsay listenTo(Role peerRole) {
         links.add(new Hearsay(peerRole));
         return links.getLast();
     }
@@ -27,6 +27,18 @@ final class StateAudit {
     /** Whether the disk started empty, and has yet to catch up from a depot that is not restoring. */
     boolean neverRestored() {
         return neverRestored;
+    }
+
+    WriteSet backlogOwedByOthersThan(Hearsay excepted, WriteSet shown, long nowMillis) {
+        for (Hearsay link : links) {
+            if (link != excepted && link.isToDepot() && link.isUp(nowMillis) && link.isOverdue(nowMillis)) {
+                link.crossOff(shown);
+                if (!link.backlog().isEmpty()) {
+                    return link.backlog().minus(shown);
+                }
+            }
+        }
+        return WriteSet.EMPTY;
     }
 
     void check(State state, WriteSet shown, long nowMillis) {
@@ -55,6 +67,9 @@ final class StateAudit {
 
     private void checkCurrent(Hearsay link, WriteSet shown, long nowMillis) {
         Violation.unless(!link.streamsFromRestoringDepot(), "it says current while its depot is restoring");
+        if (!link.lackedByDepot().isEmpty()) {
+            ledger.requireWithin(link.lackedByDepot(), shown, "it says current while its depot lacks a backlog");
+        }
         if (link.isOverdue(nowMillis)) {
             link.crossOff(shown);
             ledger.requireWithin(link.overdue(nowMillis), shown, "it says current, but lacks overdue writes");

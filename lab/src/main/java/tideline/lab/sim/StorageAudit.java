@@ -48,6 +48,10 @@ final class StorageAudit {
         return held;
     }
 
+    WriteSet belowCutoff() {
+        return belowCutoff;
+    }
+
     WriteSet inLog() {
         return inLog;
     }

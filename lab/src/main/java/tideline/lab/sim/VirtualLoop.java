@@ -26,6 +26,8 @@ final class VirtualLoop implements Loop {
         void execute(Runnable step);
     }
 
+    static final int LONGEST_USUAL_DELAY_MILLIS = 100;
+
     private final Timeline timeline;
     private final Hardware hardware;
     private final RandomGenerator random;
@@ -33,6 +35,7 @@ final class VirtualLoop implements Loop {
     private final Map<Lane, Long> lastRunAt = new EnumMap<>(Lane.class);
     private final Map<Lane, Long> lastReportAt = new EnumMap<>(Lane.class);
     private final Queue<Runnable> heldUp = new ArrayDeque<>();
+    private long heldUpUntilMillis = -1;
     private boolean paused;
     private boolean dead;
 
@@ -60,7 +63,11 @@ final class VirtualLoop implements Loop {
 
     @Override
     public <T> void offload(Lane lane, Supplier<T> work, Consumer<T> then) {
-        schedule(inTurn(lane, lastRunAt, hardware.laneDelayMillis(lane)), () -> {
+        long delayMillis = hardware.laneDelayMillis(lane);
+        if (lane == Lane.COMMIT && delayMillis > LONGEST_USUAL_DELAY_MILLIS) {
+            heldUpUntilMillis = Math.max(heldUpUntilMillis, timeline.nowMillis() + delayMillis);
+        }
+        schedule(inTurn(lane, lastRunAt, delayMillis), () -> {
             T result = work.get();
             schedule(inTurn(lane, lastReportAt, random.nextInt(4)), () -> then.accept(result));
         });
@@ -78,8 +85,9 @@ final class VirtualLoop implements Loop {
         }
     }
 
-    boolean isPaused() {
-        return paused;
+    /** Whether a pause or a slow disk, and so not the replica itself, may have delayed a commit. */
+    boolean wasHeldUpSince(long millis) {
+        return heldUpUntilMillis >= millis;
     }
 
     void pause() {
@@ -87,6 +95,7 @@ final class VirtualLoop implements Loop {
     }
 
     void resume() {
+        heldUpUntilMillis = paused ? Math.max(heldUpUntilMillis, timeline.nowMillis()) : heldUpUntilMillis;
         paused = false;
         while (!paused && !heldUp.isEmpty()) {
             hardware.execute(heldUp.remove());
