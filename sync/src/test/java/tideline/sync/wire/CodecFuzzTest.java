@@ -26,7 +26,7 @@ class CodecFuzzTest {
                         new Message.Hello("train-17", Role.TRAIN, 3, membership),
                         new Message.Holding(map, false, true, false),
                         new Message.Common(map, ClockMap.EMPTY),
-                        new Message.Request(1, map, 0, 0)),
+                        new Message.Request(1, map, map, 0, 0)),
                 link(new Message.Heartbeat(5, 4, 1_000, 9, 0, stance), new Message.Refusal("another fleet")),
                 link(
                         new Message.AncestryWanted(1, map.heads()),
