@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
+import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.server.http.Problem;
@@ -24,6 +25,8 @@ final class Reads {
     private static final int MAX_EXAMINED_FOR_CONFLICTS = 1_000_000;
 
     private static final int RECORDS_BETWEEN_PAUSES = 256;
+    private static final int SMALL_RECORD_BYTES = 32 * 1024;
+    private static final int FIELD_OVERHEAD_BYTES = 80;
 
     /** U+10FFFF is the last character in byte order, so no legal id comes after this. */
     private static final String AFTER_EVERY_ID =
@@ -42,10 +45,7 @@ final class Reads {
     Response get(Call call) throws IOException {
         Key key = call.key();
         State state = awaitCondition(call);
-        Merged record;
-        try (View view = store.view()) {
-            record = view.get(key);
-        }
+        Merged record = read(key, call);
         if (record == null) {
             return Api.explain(missing(state), state);
         }
@@ -71,6 +71,7 @@ final class Reads {
 
     Response export(Call call) throws IOException {
         State state = awaitCondition(call);
+        call.request().awaitTurn();
         Response response = JsonOutput.answer(200, "application/x-ndjson", json -> {
             try (View view = store.view()) {
                 writeExport(view, json, call);
@@ -157,12 +158,42 @@ final class Reads {
 
     private Response object(Call call, Reading members) throws IOException {
         State state = awaitCondition(call);
+        call.request().awaitTurn();
         Response response = JsonOutput.object(200, json -> {
             try (View view = store.view()) {
                 members.write(view, json);
             }
         });
         return Api.stamp(response, state);
+    }
+
+    /** A large record is read twice, since holding it while waiting for a turn is what turns are there to prevent. */
+    private @Nullable Merged read(Key key, Call call) throws IOException {
+        try (View view = store.view()) {
+            Merged record = view.get(key);
+            if (record == null || isSmall(record)) {
+                return record;
+            }
+        }
+        call.request().awaitTurn();
+        try (View view = store.view()) {
+            return view.get(key);
+        }
+    }
+
+    private static boolean isSmall(Merged record) {
+        long bytes = 0;
+        for (Field field : record.body()) {
+            bytes += sizeBytes(field);
+        }
+        for (Merged.Conflict conflict : record.conflicts()) {
+            bytes += sizeBytes(conflict.field());
+        }
+        return bytes <= SMALL_RECORD_BYTES;
+    }
+
+    private static int sizeBytes(Field field) {
+        return FIELD_OVERHEAD_BYTES + field.name().length() + (field.json() == null ? 0 : field.json().length);
     }
 
     private long writeExport(View view, JsonGenerator json, Call call) throws IOException {

@@ -16,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tideline.server.net.Crowd;
 
 /** The requests of one connection, answered in order on one virtual thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
@@ -30,13 +29,15 @@ final class Conversation implements Runnable {
 
     private final Channel channel;
     private final Wire wire;
+    private final Turn turn;
     private final Handler handler;
     private final BodyBudget budget;
     private volatile long idleSinceNanos = System.nanoTime();
 
-    Conversation(Channel channel, Handler handler, BodyBudget budget, Crowd slowReaders) {
+    Conversation(Channel channel, Handler handler, BodyBudget budget, Turn turn) {
+        this.turn = turn;
         this.channel = channel;
-        this.wire = new Wire(channel, slowReaders);
+        this.wire = new Wire(channel, turn);
         this.handler = handler;
         this.budget = budget;
     }
@@ -56,6 +57,7 @@ final class Conversation implements Runnable {
         } catch (IOException | Problem e) {
             LOG.debug("dropped {}: {}", channel.remoteAddress(), e.toString());
         } finally {
+            turn.end();
             hangUp();
         }
     }
@@ -96,7 +98,7 @@ final class Conversation implements Runnable {
 
     private boolean serve(HttpRequest head) throws IOException {
         idleSinceNanos = BUSY;
-        var request = new Request(head, wire, budget);
+        var request = new Request(head, wire, budget, turn);
         Response response;
         try {
             response = handler.handle(request);
@@ -106,6 +108,7 @@ final class Conversation implements Runnable {
             request.releaseBody();
         }
         boolean keepOpen = answer(head, response, request.leavesConnectionUsable());
+        turn.end();
         idleSinceNanos = System.nanoTime();
         request.skipRest();
         return keepOpen;

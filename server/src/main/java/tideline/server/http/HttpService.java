@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import tideline.server.net.Crowd;
 
 /**
  * Speaks HTTP/1.1 on the channels that it is given, within bounded memory.
@@ -19,8 +19,7 @@ import tideline.server.net.Crowd;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
 public final class HttpService {
-    /** Each holds the record that it is being sent, which may be megabytes. */
-    private static final int MAX_SLOW_READERS = 256;
+    static final int MAX_LARGE_ANSWERS = 64;
 
     /** A connection that is newer than this may well have a request on its way. */
     private static final Duration MIN_IDLE = Duration.ofMillis(500);
@@ -30,7 +29,7 @@ public final class HttpService {
     private final Handler handler;
     private final int maxConnections;
     private final BodyBudget budget;
-    private final Crowd slowReaders = new Crowd(MAX_SLOW_READERS);
+    private final Semaphore largeAnswers = new Semaphore(MAX_LARGE_ANSWERS, true);
     private final Map<Channel, Conversation> conversations = new ConcurrentHashMap<>();
     private final AtomicBoolean paused = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -44,7 +43,7 @@ public final class HttpService {
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        var conversation = new Conversation(channel, handler, budget, slowReaders);
+        var conversation = new Conversation(channel, handler, budget, new Turn(largeAnswers));
         conversations.put(channel, conversation);
         threads.execute(() -> {
             try {

@@ -30,11 +30,13 @@ public final class Request {
 
     private final HttpRequest head;
     private final Wire wire;
+    private final Turn turn;
     private final BodyBudget.Share share;
     private Progress progress;
     private long waitedNanos;
 
-    Request(HttpRequest head, Wire wire, BodyBudget budget) {
+    Request(HttpRequest head, Wire wire, BodyBudget budget, Turn turn) {
+        this.turn = turn;
         this.head = head;
         this.wire = wire;
         this.share = budget.new Share();
@@ -64,6 +66,12 @@ public final class Request {
             throw new IOException("the client has gone");
         }
         Thread.yield();
+    }
+
+    /** Waits until there is room for an answer that may hold much memory. It has that room until it is sent. */
+    public void awaitTurn() throws IOException {
+        turn.take();
+        giveWay();
     }
 
     /** Reads the whole body, waiting for memory if need be. A body over the limit is refused with this advice. */

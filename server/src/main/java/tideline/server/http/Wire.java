@@ -24,7 +24,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tideline.server.net.Crowd;
 
 /**
  * A blocking view of one HTTP channel. Netty's thread fills a short queue and stops reading when it is full; the
@@ -45,21 +44,22 @@ final class Wire extends ChannelInboundHandlerAdapter {
     private static final int MAX_LINE_BYTES = 16 * 1024;
     private static final int MAX_CHUNK_BYTES = 64 * 1024;
     private static final int MAX_QUEUED_PARTS = 4;
-    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(3);
     private static final Duration HALF_OPEN = Duration.ofSeconds(2);
     private static final long ALARM_MILLIS = 500;
     private static final Optional<Part> END = Optional.of(new End());
 
     private final Channel channel;
-    private final Crowd slowReaders;
+    private final Turn turn;
     private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
     private volatile long deadlineNanos;
     private volatile boolean midRequest;
     private volatile boolean inputEnded;
     private volatile long inputEndedAtNanos;
 
-    Wire(Channel channel, Crowd slowReaders) {
-        this.slowReaders = slowReaders;
+    Wire(Channel channel, Turn turn) {
+        this.turn = turn;
         this.channel = channel;
         channel.pipeline().addLast(new Decoder(), new HttpResponseEncoder(), this);
         var alarm = channel.eventLoop()
@@ -106,14 +106,15 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     void send(Object message) throws IOException {
         ChannelFuture sent = channel.writeAndFlush(message);
-        if (channel.isWritable()) {
-            return;
+        long start = System.nanoTime();
+        while (!channel.isWritable() && !sent.awaitUninterruptibly(ALARM_MILLIS)) {
+            Duration patience = turn.isInTheWay() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
+            if (System.nanoTime() - start > patience.toNanos()) {
+                throw new IOException("the client has stopped reading");
+            }
         }
-        slowReaders.join(channel);
-        sent.awaitUninterruptibly(SEND_TIMEOUT.toMillis());
-        slowReaders.leave(channel);
-        if (!sent.isSuccess()) {
-            throw new IOException("the client has gone, or stopped reading");
+        if (sent.cause() != null) {
+            throw new IOException("the client has gone", sent.cause());
         }
     }
 
@@ -138,7 +139,10 @@ final class Wire extends ChannelInboundHandlerAdapter {
     }
 
     private void readIfThereIsRoom() {
-        channel.config().setAutoRead(parts.size() < MAX_QUEUED_PARTS);
+        // Once the client has finished sending, asking epoll to read on fails, and the answer would be lost.
+        if (!inputEnded) {
+            channel.config().setAutoRead(parts.size() < MAX_QUEUED_PARTS);
+        }
     }
 
     @Override

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.cert.X509Certificate;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -25,7 +27,7 @@ import tideline.sync.host.Network;
 public final class SocketNetwork implements Network, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
 
-    /** Callers that have yet to send a frame. */
+    /** Callers that have yet to send a frame. At the bound the oldest goes, so stalling locks nobody out. */
     private static final int MAX_STRANGERS = 1024;
 
     private static final long COMPLAINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -37,7 +39,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             new Sockets("links", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
     private final Map<Channel, Receiver> links = new ConcurrentHashMap<>();
-    private final Crowd strangers = new Crowd(MAX_STRANGERS);
+    private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private long refusals;
     private long lastComplaintNanos = System.nanoTime() - COMPLAINT_INTERVAL_NANOS;
 
@@ -51,7 +53,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     public Channel bind(Address address, Function<Connection, Connection.Listener> acceptor) throws IOException {
         return sockets.bind(address, channel -> {
             var connection = new SocketConnection(loop);
-            strangers.join(channel);
+            meetStranger(channel);
             setUp(channel, connection, Credentials::accepting, () -> connection.reportTo(acceptor.apply(connection)));
         });
     }
@@ -115,7 +117,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
             @Override
             public void firstFrameCame() {
-                strangers.leave(channel);
+                forgetStranger(channel);
             }
 
             @Override
@@ -127,12 +129,23 @@ public final class SocketNetwork implements Network, AutoCloseable {
         links.put(channel, receiver);
         channel.closeFuture().addListener(_ -> {
             links.remove(channel);
-            strangers.leave(channel);
+            forgetStranger(channel);
         });
     }
 
     private boolean isRevoked(X509Certificate certificate) {
         return credentials != null && credentials.get().isRevoked(certificate);
+    }
+
+    private synchronized void meetStranger(Channel channel) {
+        strangers.add(channel);
+        if (strangers.size() > MAX_STRANGERS) {
+            strangers.removeFirst().close();
+        }
+    }
+
+    private synchronized void forgetStranger(Channel channel) {
+        strangers.remove(channel);
     }
 
     /** Now and then only, or a stranger could fill the disk with our log. */

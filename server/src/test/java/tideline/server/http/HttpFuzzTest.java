@@ -9,9 +9,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
-import tideline.server.net.Crowd;
 
 /** Set JAZZER_FUZZ=1 to search; otherwise only the seeds are run. */
 class HttpFuzzTest {
@@ -28,7 +28,8 @@ class HttpFuzzTest {
     @FuzzTest(maxDuration = "60s")
     void anyBytesAreAnsweredOrRefusedAndNeverOurFault(byte[] bytes) {
         var channel = new EmbeddedChannel();
-        var conversation = new Conversation(channel, new Parsing(), new BodyBudget(1 << 20), new Crowd(1));
+        var conversation =
+                new Conversation(channel, new Parsing(), new BodyBudget(1 << 20), new Turn(new Semaphore(1)));
         channel.writeInbound(Unpooled.wrappedBuffer(bytes == null ? new byte[0] : bytes));
         channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
 

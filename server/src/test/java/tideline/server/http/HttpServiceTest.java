@@ -8,6 +8,7 @@ import static tideline.server.TestServer.eventually;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tideline.server.TestServer;
@@ -30,6 +32,8 @@ class HttpServiceTest implements Handler {
     private final Sockets sockets = new Sockets("test", 1);
     private final HttpService service = new HttpService(this, MAX_CONNECTIONS, BUDGET_BYTES);
     private final AtomicLong streamed = new AtomicLong();
+    private final AtomicLong sending = new AtomicLong();
+    private final AtomicLong mostSending = new AtomicLong();
     private final List<Socket> clients = new ArrayList<>();
     private Channel port;
 
@@ -39,9 +43,8 @@ class HttpServiceTest implements Handler {
         int length = request.body(1 << 20, "Send less.").length;
         return Response.of(200, "text/plain", out -> {
             out.write(("<" + path + " " + length + ">").getBytes(ISO_8859_1));
-            while (path.equals("endless")) {
-                out.write(new byte[1024]);
-                streamed.addAndGet(1024);
+            if (path.equals("endless")) {
+                streamEndlessly(request, out);
             }
             if (path.equals("failing")) {
                 out.flush();
@@ -80,6 +83,14 @@ class HttpServiceTest implements Handler {
         String expecting = "PUT /a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: ";
         assertTrue(finish(send(expecting + "1\r\n\r\nx")).matches("(?s)HTTP/1.1 100.*<a 1>"));
         assertTrue(finish(send(expecting + "9999999\r\n\r\n")).startsWith("HTTP/1.1 413"));
+    }
+
+    @RepeatedTest(20)
+    void aClientThatHasFinishedSendingStillGetsALongAnswer() throws Exception {
+        Socket client = send(put("endless", 1 << 20, 1 << 20));
+        client.shutdownOutput();
+        Thread.sleep(30);
+        client.getInputStream().skipNBytes(16 << 20);
     }
 
     @Test
@@ -149,6 +160,32 @@ class HttpServiceTest implements Handler {
         assertTrue(streamed.get() < 32 << 20, streamed + " bytes were taken");
         stalled.close();
         eventually("its thread ends", () -> service.connectionCount() == 0);
+    }
+
+    @Test
+    void stalledReadersOfLargeAnswersAreFewAndGiveWayToOthers() throws Exception {
+        port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, 1_000, BUDGET_BYTES)::serve);
+        port.config().setAutoRead(true);
+        for (int i = 0; i < HttpService.MAX_LARGE_ANSWERS + 8; i++) {
+            send(put("endless", 0, 0));
+        }
+        for (Socket client : clients) {
+            assertEquals('H', client.getInputStream().read());
+        }
+        assertTrue(mostSending.get() <= HttpService.MAX_LARGE_ANSWERS, mostSending + " were sending at once");
+    }
+
+    private void streamEndlessly(Request request, OutputStream out) throws IOException {
+        request.awaitTurn();
+        mostSending.accumulateAndGet(sending.incrementAndGet(), Math::max);
+        try {
+            while (true) {
+                out.write(new byte[1024]);
+                streamed.addAndGet(1024);
+            }
+        } finally {
+            sending.decrementAndGet();
+        }
     }
 
     private static String put(String path, int declared, int sent) {
