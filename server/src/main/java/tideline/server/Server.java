@@ -96,7 +96,7 @@ public final class Server implements AutoCloseable {
                 new Api(node, runs, guard::tokens, new Metrics(this::vitals)),
                 MAX_CLIENT_CONNECTIONS,
                 BODY_BUDGET_BYTES);
-        Sockets sockets = resources.add(new Sockets("http", 2));
+        Sockets sockets = resources.add(Sockets.forClients());
         clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));
         Address listen = config.listen();
         peerPort = listen == null ? null : bind("--listen", listen, address -> network.bind(address, replica::accept));

@@ -139,10 +139,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
     }
 
     private void readIfThereIsRoom() {
-        // Once the client has finished sending, asking epoll to read on fails, and the answer would be lost.
-        if (!inputEnded) {
-            channel.config().setAutoRead(parts.size() < MAX_QUEUED_PARTS);
-        }
+        channel.config().setAutoRead(parts.size() < MAX_QUEUED_PARTS);
     }
 
     @Override

@@ -35,8 +35,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final Executor loop;
     private final @Nullable Supplier<Credentials> credentials;
     private final boolean loopbackOnly;
-    private final Sockets sockets =
-            new Sockets("links", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+    private final Sockets sockets = Sockets.forLinks();
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
     private final Map<Channel, Receiver> links = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
@@ -105,7 +104,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
     private void setUp(
             Channel channel, SocketConnection connection, Function<Credentials, SslContext> side, Runnable onAdmitted) {
-        Sockets.keepKernelQueueShort(channel);
+        sockets.keepKernelQueueShort(channel);
         if (credentials != null) {
             channel.pipeline().addLast(side.apply(credentials.get()).newHandler(channel.alloc()));
         }

@@ -21,28 +21,39 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A few threads that serve any number of sockets: by epoll where there is one, and by the JDK's selector elsewhere. */
+/** A few threads that serve any number of sockets. */
 public final class Sockets implements AutoCloseable {
-    private static final boolean EPOLL = Epoll.isAvailable();
-
     /** TCP doubles its wait after each lost SYN. Giving up and dialling again finds a restored link sooner. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
 
     /** Left alone, the kernel queues megabytes, and on a slow link an acknowledgement waits seconds behind them. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 128 * 1024;
 
+    private final boolean epoll;
     private final EventLoopGroup threads;
 
-    public Sockets(String name, int threadCount) {
+    /** By epoll where there is one, since only that can keep the kernel's queue short. */
+    static Sockets forLinks() {
+        return new Sockets(
+                "links", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), Epoll.isAvailable());
+    }
+
+    /** Never by Netty's epoll, which loses track of a socket that is half closed while reading is paused. */
+    public static Sockets forClients() {
+        return new Sockets("http", 2, false);
+    }
+
+    private Sockets(String name, int threadCount, boolean epoll) {
+        this.epoll = epoll;
         threads = new MultiThreadIoEventLoopGroup(
-                threadCount, ThreadedLoop.named(name), EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                threadCount, ThreadedLoop.named(name), epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** Takes the port, but accepts nobody until the returned channel is set to read. */
     public Channel bind(Address address, Consumer<Channel> onAccepted) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
-                .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                .channelFactory(() -> epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
                 .childHandler(initializer(onAccepted))
@@ -58,14 +69,14 @@ public final class Sockets implements AutoCloseable {
     ChannelFuture connect(InetSocketAddress address, Consumer<Channel> setUp) {
         return new Bootstrap()
                 .group(threads)
-                .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
+                .channelFactory(() -> epoll ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(initializer(setUp))
                 .connect(address);
     }
 
-    static void keepKernelQueueShort(Channel channel) {
-        if (EPOLL) {
+    void keepKernelQueueShort(Channel channel) {
+        if (epoll) {
             channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
         }
     }

@@ -29,7 +29,7 @@ class HttpServiceTest implements Handler {
     private static final int MAX_CONNECTIONS = 8;
     private static final int BUDGET_BYTES = 100_000;
 
-    private final Sockets sockets = new Sockets("test", 1);
+    private final Sockets sockets = Sockets.forClients();
     private final HttpService service = new HttpService(this, MAX_CONNECTIONS, BUDGET_BYTES);
     private final AtomicLong streamed = new AtomicLong();
     private final AtomicLong sending = new AtomicLong();
