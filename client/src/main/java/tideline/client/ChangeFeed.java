@@ -31,7 +31,7 @@ public final class ChangeFeed implements AutoCloseable {
     private record Message(String kind, String data) {}
 
     private final Http http;
-    private volatile Lines lines;
+    private volatile Download lines;
     private volatile boolean closed;
     private @Nullable String cursor;
 
@@ -50,7 +50,7 @@ public final class ChangeFeed implements AutoCloseable {
         return feed;
     }
 
-    /** Waits for the next event. Empty once the feed is closed or the thread interrupted. */
+    /** Waits for the next event. Empty once the feed is closed. */
     public Optional<Event> next() {
         while (isOpen()) {
             Optional<Message> message = readOrRedial();
@@ -110,7 +110,7 @@ public final class ChangeFeed implements AutoCloseable {
         }
     }
 
-    private Lines dial() {
+    private Download dial() {
         return http.stream(Target.of("changes"), Wait.NONE, cursor);
     }
 
@@ -119,7 +119,7 @@ public final class ChangeFeed implements AutoCloseable {
         String id = null;
         String kind = "";
         var data = new StringBuilder();
-        for (Optional<String> next = lines.next(); next.isPresent(); next = lines.next()) {
+        for (Optional<String> next = lines.nextLine(); next.isPresent(); next = lines.nextLine()) {
             String line = next.get();
             String value = line.substring(line.indexOf(':') + 1).stripLeading();
             if (line.startsWith("id:")) {

@@ -1,43 +1,53 @@
 package tideline.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedReader;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
+import java.io.InputStreamReader;
+import java.util.Optional;
+import org.apache.hc.core5.concurrent.Cancellable;
 import tideline.client.TidelineException.NoAnswer;
 
-/** A streamed answer, as bytes. Like {@link Lines}, it gives up on a link that has gone silent. */
+/**
+ * A streamed answer, read either as bytes or as lines. One that is cut short, or falls silent, throws {@link NoAnswer}.
+ * One thread reads, and any may close.
+ */
 final class Download extends FilterInputStream {
     private final Endpoint endpoint;
+    private final Cancellable request;
+    private final BufferedReader lines;
 
-    Download(InputStream body, Endpoint endpoint) {
+    Download(InputStream body, Endpoint endpoint, Cancellable request) {
         super(body);
         this.endpoint = endpoint;
+        this.request = request;
+        this.lines = new BufferedReader(new InputStreamReader(body, UTF_8));
+    }
+
+    /** Empty at the proper end of the answer. */
+    Optional<String> nextLine() {
+        try {
+            return Optional.ofNullable(lines.readLine());
+        } catch (IOException e) {
+            throw new NoAnswer(endpoint, e);
+        }
     }
 
     @Override
     public int read(byte[] bytes, int offset, int length) {
-        var done = new CompletableFuture<Boolean>().completeOnTimeout(false, Http.PATIENCE.toMillis(), MILLISECONDS);
-        var _ = done.thenAccept(this::closeUnless);
         try {
             return in.read(bytes, offset, length);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
-        } finally {
-            done.complete(true);
         }
     }
 
-    private void closeUnless(boolean inTime) {
-        try {
-            if (!inTime) {
-                in.close();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** Drops the connection. Closing the body instead would first read it to its end, which a feed does not have. */
+    @Override
+    public void close() {
+        request.cancel();
     }
 }

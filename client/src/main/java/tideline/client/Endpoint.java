@@ -31,6 +31,12 @@ public record Endpoint(
         return new Endpoint(url, token, authority);
     }
 
+    /** Not empty if a proxy serves the replica under a path. */
+    String pathPrefix() {
+        String path = url.getRawPath();
+        return path.endsWith("/") ? path.substring(0, path.length() - 1) : path;
+    }
+
     /** Leaves the token out, since this ends up in messages and logs. */
     @Override
     public String toString() {

@@ -1,17 +1,10 @@
 package tideline.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpResponse.BodySubscribers;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -20,65 +13,78 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.ssl.SSLContexts;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 import tideline.client.TidelineException.NoAnswer;
 import tideline.client.TidelineException.Refused;
 
 /** The calls to one replica: adds the token, and turns every failure into a {@link TidelineException}. Thread-safe. */
 final class Http implements AutoCloseable {
+    record Answer(int status, String body) {}
+
     /** How long a replica may stay silent, on top of any wait that it was asked for. */
-    static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** Further calls wait for a connection. */
+    private static final int MOST_CONNECTIONS = 256;
+
+    private static final ContentType NDJSON = ContentType.create("application/x-ndjson", UTF_8);
 
     private final Endpoint endpoint;
-    private final HttpClient client;
+    private final CloseableHttpClient client;
 
     Http(Endpoint endpoint) {
-        var builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(5));
-        if (endpoint.authority() != null) {
-            builder.sslContext(trusting(endpoint.authority()));
-        }
         this.endpoint = endpoint;
-        this.client = builder.build();
+        client = HttpClients.custom()
+                .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
+                        .setMaxConnTotal(MOST_CONNECTIONS)
+                        .setMaxConnPerRoute(MOST_CONNECTIONS)
+                        .setTlsSocketStrategy(tls(endpoint))
+                        .setDefaultConnectionConfig(ConnectionConfig.custom()
+                                .setConnectTimeout(Timeout.ofSeconds(5))
+                                .setValidateAfterInactivity(TimeValue.ofMilliseconds(100))
+                                .build())
+                        .build())
+                // Only the caller can judge whether a write may be made twice.
+                .disableAutomaticRetries()
+                .disableRedirectHandling()
+                .disableContentCompression()
+                .disableCookieManagement()
+                .build();
     }
 
     String get(Target target, Wait wait) {
-        return accepted(send(request(target, wait), BodyHandlers.ofString())).body();
+        return exchange(request("GET", target, wait)).body();
     }
 
-    HttpResponse<String> post(Target target, Wait wait, String ndjson) {
-        var request = request(target, wait)
-                .header("Content-Type", "application/x-ndjson")
-                .POST(BodyPublishers.ofString(ndjson));
-        return accepted(send(request, BodyHandlers.ofString()));
+    Answer post(Target target, Wait wait, String ndjson) {
+        var request = request("POST", target, wait);
+        request.setEntity(new StringEntity(ndjson, NDJSON));
+        return exchange(request);
     }
 
     /** Opens an answer that is too long to hold, or never ends. */
-    Lines stream(Target target, Wait wait, @Nullable String lastEventId) {
-        var request = request(target, wait);
+    Download stream(Target target, Wait wait, @Nullable String lastEventId) {
+        var request = request("GET", target, wait);
         if (lastEventId != null) {
-            request.header("Last-Event-ID", lastEventId);
+            request.setHeader("Last-Event-ID", lastEventId);
         }
-        var response = send(request, BodyHandlers.ofPublisher());
-        var lines = new Lines(endpoint);
-        response.body().subscribe(BodySubscribers.fromLineSubscriber(lines));
-        if (response.statusCode() != 200) {
-            try (lines) {
-                throw refusal(response.statusCode(), lines.next().orElse(""));
-            }
-        }
-        return lines;
-    }
-
-    InputStream download(Target target) {
-        var response = send(request(target, Wait.NONE), BodyHandlers.ofInputStream());
-        InputStream body = new Download(response.body(), endpoint);
-        if (response.statusCode() == 200) {
-            return body;
-        }
-        try (body) {
-            throw refusal(response.statusCode(), new String(body.readNBytes(1 << 16), StandardCharsets.UTF_8));
+        try {
+            return new Download(open(request).getEntity().getContent(), endpoint, request);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -86,32 +92,45 @@ final class Http implements AutoCloseable {
 
     @Override
     public void close() {
-        client.shutdownNow();
+        client.close(CloseMode.IMMEDIATE);
     }
 
-    private HttpRequest.Builder request(Target target, Wait wait) {
-        String base = endpoint.url().toString();
-        URI uri = URI.create((base.endsWith("/") ? base.substring(0, base.length() - 1) : base) + wait.addTo(target));
-        var request = HttpRequest.newBuilder(uri).timeout(PATIENCE.plus(wait.timeout()));
-        return endpoint.token() == null ? request : request.header("Authorization", "Bearer " + endpoint.token());
+    private HttpUriRequestBase request(String method, Target target, Wait wait) {
+        var request = new HttpUriRequestBase(method, endpoint.url());
+        request.setPath(endpoint.pathPrefix() + wait.addTo(target));
+        request.setConfig(RequestConfig.custom()
+                .setResponseTimeout(Timeout.of(PATIENCE.plus(wait.timeout())))
+                .setAuthenticationEnabled(false)
+                .setProtocolUpgradeEnabled(false)
+                .build());
+        if (endpoint.token() != null) {
+            request.setHeader("Authorization", "Bearer " + endpoint.token());
+        }
+        return request;
     }
 
-    private <T> HttpResponse<T> send(HttpRequest.Builder request, BodyHandler<T> handler) {
+    private Answer exchange(HttpUriRequestBase request) {
         try {
-            return client.send(request.build(), handler);
+            ClassicHttpResponse response = open(request);
+            return new Answer(response.getCode(), readAndClose(response));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new NoAnswer(endpoint, e);
         }
     }
 
-    private static HttpResponse<String> accepted(HttpResponse<String> response) {
-        if (response.statusCode() / 100 != 2) {
-            throw refusal(response.statusCode(), response.body());
+    private ClassicHttpResponse open(HttpUriRequestBase request) throws IOException {
+        ClassicHttpResponse response = client.executeOpen(null, request, null);
+        if (response.getCode() != 200 && response.getCode() != 202) {
+            throw refusal(response.getCode(), readAndClose(response));
         }
         return response;
+    }
+
+    private static String readAndClose(ClassicHttpResponse response) throws IOException {
+        try (response) {
+            var body = response.getEntity();
+            return body == null ? "" : new String(body.getContent().readAllBytes(), UTF_8);
+        }
     }
 
     private static Refused refusal(int status, String problem) {
@@ -124,6 +143,11 @@ final class Http implements AutoCloseable {
         }
     }
 
+    /** Null for the JDK's own trust. */
+    private static @Nullable TlsSocketStrategy tls(Endpoint endpoint) {
+        return endpoint.authority() == null ? null : new DefaultClientTlsStrategy(trusting(endpoint.authority()));
+    }
+
     private static SSLContext trusting(Path authority) {
         try (InputStream pem = Files.newInputStream(authority)) {
             KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
@@ -132,11 +156,7 @@ final class Http implements AutoCloseable {
                     CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
                 anchors.setCertificateEntry("ca-" + anchors.size(), certificate);
             }
-            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(anchors);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
+            return SSLContexts.custom().loadTrustMaterial(anchors, null).build();
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot read a CA certificate from " + authority, e);
         }

@@ -49,8 +49,8 @@ record Reads(Http http, Wait condition) {
     }
 
     Stream<Stored<Json>> export() {
-        Lines lines = http.stream(Target.of("export"), condition, null);
-        return Stream.generate(lines::next)
+        Download lines = http.stream(Target.of("export"), condition, null);
+        return Stream.generate(lines::nextLine)
                 .takeWhile(Optional::isPresent)
                 .map(line -> Json.read(line.orElseThrow(), Shown.class).untyped())
                 .onClose(lines::close);

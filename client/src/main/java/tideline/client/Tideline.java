@@ -84,7 +84,7 @@ public final class Tideline implements AutoCloseable {
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
     public InputStream backup() {
-        return http.download(Target.of("backup"));
+        return http.stream(Target.of("backup"), Wait.NONE, null);
     }
 
     public Digest digest() {
@@ -105,6 +105,6 @@ public final class Tideline implements AutoCloseable {
         String lines = batch.stream().map(edit -> Json.of(edit).toString()).collect(joining("\n", "", "\n"));
         var answer = http.post(Target.of("batch"), wait, lines);
         List<Tag> tags = Json.read(answer.body(), Tags.class).tags();
-        return new Saved(tags, wait.condition() != null && answer.statusCode() == 200);
+        return new Saved(tags, wait.condition() != null && answer.status() == 200);
     }
 }

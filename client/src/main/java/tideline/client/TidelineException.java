@@ -31,13 +31,8 @@ public abstract sealed class TidelineException extends RuntimeException {
     public static final class NoAnswer extends TidelineException {
 
         NoAnswer(Endpoint endpoint, Throwable cause) {
-            super("no answer from " + endpoint + ": " + describe(cause));
+            super("no answer from " + endpoint + ": " + cause.getMessage());
             initCause(cause);
-        }
-
-        // The JDK's HTTP client leaves the message empty when a connection is refused.
-        private static String describe(Throwable cause) {
-            return cause.getMessage() != null ? cause.getMessage() : "could not connect";
         }
     }
 }

@@ -87,6 +87,14 @@ class TidelineTest {
     }
 
     @Test
+    void aWriteWhoseAnswerIsLostIsNotSentAgain() {
+        replica.diesAfterSending("{\"tags\":");
+
+        assertThrows(NoAnswer.class, () -> defects.delete("D1"));
+        assertEquals(1, replica.requests.size());
+    }
+
+    @Test
     void aScanFollowsPagesAndFetchesNoMoreThanItNeeds() {
         replica.answers(200, "{\"records\":[" + record("D1") + "],\"next\":\"D1\"}");
         replica.answers(200, "{\"records\":[" + record("D2") + "],\"next\":\"D2\"}");
