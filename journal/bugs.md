@@ -17,3 +17,4 @@
 | 3,000 clients that asked for a 1 MB record and never read it filled the heap and ended the replica. Closing the oldest of 256 did not help: the closed ones' threads queued behind new ones, still holding their records. | A script that abused one real replica | Large answers take one of 64 turns before they read (`Turn`); `HttpServiceTest` |
 | At the bound on connections, accepting resumed only when one closed, not when they fell idle, so a newcomer could wait 15 minutes. | Rereading the code | `HttpService.makeRoom` looks again every 50 ms; `HttpServiceTest` |
 | A client that closed its sending side after a large body lost its answer, one time in three: with reading paused, Netty's epoll transport drops such a socket from its set, and then fails to add it back. | `HttpServiceTest` failing now and then, repeated 500 times | Clients are served by the JDK's selector; 0 failures in 620 |
+| An overloaded depot was taken for a broken tree, and the grafts that followed sent it its backlog several times | the rig: a storm of 240 replicas on saturated hosts | graft only when nothing is arriving; a stream that is far behind takes the turn |

@@ -31,3 +31,9 @@ Two details came from thinking through the end of a catch-up:
 cutoff, and snapshots spread from it to every replica. We first kept such writes for as long as there was room. That let one
 absent depot of a pair pin the other's log for ever, although a replica that is merely away should pin nothing. They are now
 kept for twice the retention.
+
+**Our wrong guess: that late means broken.** In a storm of 240 replicas on saturated hosts, a depot that was only short of CPU
+fell 2 s behind. Others grafted onto it, it fetched the same 1.3 million writes from three sources, and it gave or got some 25
+verdicts in 45 s; one depot stayed 40 s behind. The repair was feeding the overload. Now a link is grafted only when *none* of
+what it announced has arrived for a second (`Debt`), or after 15 s, and a stream that falls far behind takes the turn, so that no
+second stream fetches its backlog.

@@ -21,7 +21,8 @@ final class Targets {
     private static final class MapTarget {
         final ClockMap map;
         final boolean vouches;
-        long announcedMillis;
+        final long announcedMillis;
+        Debt debt;
         long dueMillis;
         int firstUnlogged;
         int firstUnapplied;
@@ -31,6 +32,7 @@ final class Targets {
             this.vouches = vouches;
             this.announcedMillis = announcedMillis;
             this.dueMillis = dueMillis;
+            this.debt = new Debt(map, announcedMillis);
         }
     }
 
@@ -51,7 +53,7 @@ final class Targets {
         maps.add(new MapTarget(map, vouches, announcedMillis, dueMillis));
         if (maps.size() > MOST_KEPT) {
             MapTarget oldest = maps.remove();
-            maps.element().announcedMillis = oldest.announcedMillis;
+            maps.element().debt = new Debt(maps.element().map, oldest.debt.sinceMillis());
             maps.element().dueMillis = Math.min(oldest.dueMillis, maps.element().dueMillis);
         }
     }
@@ -113,10 +115,11 @@ final class Targets {
                 : new Tag(target.map.clock(target.firstUnapplied), target.map.tick(target.firstUnapplied));
     }
 
-    /** Since when the peer has been known to hold writes that have not even reached the log. */
-    long owedSinceMillis() {
+    /** The peer's writes that have not even reached the log, if there are any. */
+    @Nullable
+    Debt debt() {
         MapTarget target = maps.peek();
-        return target == null || target.firstUnlogged == target.map.size() ? NEVER : target.announcedMillis;
+        return target == null || target.firstUnlogged == target.map.size() ? null : target.debt;
     }
 
     /** When the latest announcement that has been met was made. */

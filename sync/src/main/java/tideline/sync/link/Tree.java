@@ -3,6 +3,7 @@ package tideline.sync.link;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.local.Context;
 
@@ -15,7 +16,7 @@ import tideline.sync.local.Context;
  * <em>grafts</em> that link on, and prunes it again once it brings duplicates, or nothing.
  */
 final class Tree {
-    /** How long a standby peer's writes get to arrive through the tree. */
+    /** How long one repair gets to work before the next is tried. */
     static final long GRAFT_MILLIS = 2_000;
 
     /** Longer than the gap between two heartbeats. */
@@ -72,21 +73,12 @@ final class Tree {
         if (!context.isDepot()) {
             return sessions.isEmpty() ? null : sessions.getFirst();
         }
-        List<Session> earlier = new ArrayList<>();
-        // Of two links to one name, the later is to the instance that is still running.
-        sessions.reversed().stream()
-                .filter(session -> session.isDepot() && session.link().name().compareTo(context.name()) < 0)
-                .sorted(Comparator.comparing(session -> session.link().name()))
-                .forEach(session -> {
-                    if (earlier.isEmpty()
-                            || !earlier.getLast()
-                                    .link()
-                                    .name()
-                                    .equals(session.link().name())) {
-                        earlier.add(session);
-                    }
-                });
-        return answeringAncestor(earlier);
+        // Of two links to one name the later counts, since it is to the instance that is still running.
+        TreeMap<String, Session> depots = new TreeMap<>();
+        sessions.stream()
+                .filter(Session::isDepot)
+                .forEach(session -> depots.put(session.link().name(), session));
+        return answeringAncestor(List.copyOf(depots.headMap(context.name()).values()));
     }
 
     /** A parent that has fallen silent is bypassed well before its link is down, and the rest of the heap stays put. */
@@ -110,20 +102,26 @@ final class Tree {
         return session.isDepot() && silentMillis >= LATE_MILLIS && silentMillis < BYPASS_MILLIS + GRAFT_MILLIS;
     }
 
+    /** Only a broken tree is repaired. One that is merely overloaded would be given the duplicates on top. */
     private void graft(List<Session> sessions) {
-        long nowMillis = context.nowMillis();
-        sessions.stream()
-                .filter(session -> !session.isStreaming()
-                        && session.heard().targets().owedSinceMillis() <= nowMillis - GRAFT_MILLIS)
-                .min(Comparator.comparing(
-                                (Session session) -> session.heard().holding().needsSnapshot())
-                        .thenComparingLong(session -> session.heard().targets().owedSinceMillis()))
-                .ifPresent(session -> {
-                    grafts.add(session);
-                    session.tally().usefulMillis = nowMillis;
-                    nextGraftMillis = nowMillis + GRAFT_MILLIS;
-                    reviewMillis = nowMillis + REVIEW_MILLIS;
-                });
+        record Creditor(Session session, boolean needsSnapshot, long sinceMillis) {}
+        List<Creditor> creditors = new ArrayList<>();
+        for (Session session : sessions) {
+            if (!session.isStreaming()
+                    && session.heard().targets().debt() instanceof Debt debt
+                    && debt.isHopeless(context)) {
+                creditors.add(new Creditor(session, session.heard().holding().needsSnapshot(), debt.sinceMillis()));
+            }
+        }
+        if (!creditors.isEmpty()) {
+            creditors.sort(Comparator.comparing(Creditor::needsSnapshot).thenComparingLong(Creditor::sinceMillis));
+            Session chosen = creditors.getFirst().session();
+            long nowMillis = context.nowMillis();
+            grafts.add(chosen);
+            chosen.tally().usefulMillis = nowMillis;
+            nextGraftMillis = nowMillis + GRAFT_MILLIS;
+            reviewMillis = nowMillis + REVIEW_MILLIS;
+        }
     }
 
     private void prune(List<Session> sessions) {

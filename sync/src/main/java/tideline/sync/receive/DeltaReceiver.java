@@ -94,6 +94,10 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         return loggedThrough < ruling.logEnd();
     }
 
+    boolean isFarBehind() {
+        return begun && missingWrites() > context.tuning().liveWrites();
+    }
+
     @Override
     public boolean isClosed() {
         return closed;

@@ -80,9 +80,8 @@ public final class Inbound {
 
     /** Starts or stops the stream, as the link is wanted or not. */
     public void pump(boolean wanted) {
-        if (phase instanceof Receiving(DeltaReceiver delta) && !delta.hasBacklog() && holdsTurn()) {
-            sink.turn().release(this);
-            context.changed();
+        if (phase instanceof Receiving(DeltaReceiver delta)) {
+            reviewTurn(delta);
         }
         if (!wanted) {
             cancel();
@@ -154,6 +153,18 @@ public final class Inbound {
         if (!(phase instanceof Idle)) {
             close();
             peer.send(new Cancel(stream));
+        }
+    }
+
+    /** A depot's live stream that has fallen far behind is a backlog again, and no other should fetch it too. */
+    private void reviewTurn(DeltaReceiver delta) {
+        if (peer.role() == Role.DEPOT && delta.isFarBehind()) {
+            if (!sink.turn().isTaken()) {
+                sink.turn().take(this, sink.turn().round());
+            }
+        } else if (holdsTurn() && !delta.hasBacklog()) {
+            sink.turn().release(this);
+            context.changed();
         }
     }
 
