@@ -1,7 +1,6 @@
 package tideline.sync.link;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -12,7 +11,6 @@ import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
 import tideline.sync.local.MemoKeeper;
 import tideline.sync.receive.Installation;
-import tideline.sync.wire.Lack;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
@@ -21,11 +19,6 @@ import tideline.sync.wire.Message.Stance;
 /** All of a replica's links, and the decisions that need a view of them all. */
 public final class Links implements Installation.Barrier {
     private static final int MOST_LINKS = 8_192;
-    private static final long MAP_INTERVAL_MILLIS = 1_000;
-
-    /** A depot with many standby links sends its map down only this many of them at each tick. */
-    private static final int STANDBY_MAPS_A_TICK = 3;
-
     private static final long SENT_ON_INTERVAL_MILLIS = 60_000;
 
     private final Parts parts;
@@ -34,13 +27,13 @@ public final class Links implements Installation.Barrier {
     private final MemoKeeper memo;
     private final Dialler dialler;
     private final Tree tree;
+    private final Herald herald;
     private final Absences absences;
     private final List<Link> links = new ArrayList<>();
 
     /** Replaced, never changed, so that a link may close while they are being visited. Oldest first. */
     private List<Session> sessions = List.of();
 
-    private boolean toldRestoring;
     private long maySendOnMillis;
     private long firstUpMillis;
 
@@ -52,7 +45,7 @@ public final class Links implements Installation.Barrier {
         dialler = new Dialler(context, this);
         tree = new Tree(context);
         absences = new Absences(context);
-        toldRestoring = standing.isRestoring();
+        herald = new Herald(context, standing);
         maySendOnMillis = context.nowMillis();
     }
 
@@ -71,11 +64,7 @@ public final class Links implements Installation.Barrier {
         dialler.pump();
         tree.choose(sessions, parts.sink().turn().isTaken());
         publish();
-        if (toldRestoring != standing.isRestoring()) {
-            toldRestoring = standing.isRestoring();
-            sessions.forEach(session -> session.sendMap(true));
-        }
-        beat();
+        herald.announce(sessions);
         parts.source().feed().advance();
         sessions.forEach(Session::pump);
     }
@@ -87,7 +76,7 @@ public final class Links implements Installation.Barrier {
                 .upkeep()
                 .expectFellowDepots(context.isDepot()
                         && (dialler.hasPeers() || sessions.stream().anyMatch(Session::isDepot)));
-        exchangeMaps();
+        herald.exchangeMaps(sessions);
         leaveBusyDepot();
     }
 
@@ -225,45 +214,6 @@ public final class Links implements Installation.Barrier {
     private void publish() {
         sessions.forEach(Session::updateTargets);
         standing.publish(sessions, dialler, memo);
-    }
-
-    private void beat() {
-        record Owed(Session by, Lack lack) {}
-        List<Owed> owed = new ArrayList<>();
-        for (Session session : sessions) {
-            if (session.heard().lack(session.isStreaming()) instanceof Lack lack && context.isDepot()) {
-                owed.add(new Owed(session, lack));
-            }
-        }
-        owed.sort(Comparator.comparingInt(each -> each.lack().hops()));
-        Standing.Report report = standing.report();
-        for (Session session : sessions) {
-            // No peer is told what is owed by itself.
-            session.beat(
-                    report,
-                    owed.isEmpty()
-                            ? List.of()
-                            : owed.stream()
-                                    .filter(each -> each.by() != session)
-                                    .limit(Lack.MOST_IN_A_HEARTBEAT)
-                                    .map(Owed::lack)
-                                    .toList());
-        }
-    }
-
-    /** Positions say all that a streaming train needs, but depots need maps to find what the tree fails to bring. */
-    private void exchangeMaps() {
-        long dueMillis = context.nowMillis() - MAP_INTERVAL_MILLIS;
-        List<Session> stale = sessions.stream()
-                .filter(session -> session.mapSentMillis() <= dueMillis)
-                .filter(session -> !session.isStreaming() || (session.isDepot() && context.isDepot()))
-                .filter(session -> !session.knowsMap())
-                .sorted(Comparator.comparingLong(Session::mapSentMillis))
-                .toList();
-        Stream.concat(
-                        stale.stream().filter(Session::isStreaming),
-                        stale.stream().filter(session -> !session.isStreaming()).limit(STANDBY_MAPS_A_TICK))
-                .forEach(session -> session.sendMap(false));
     }
 
     /** A train goes only once its own writes are safe, and seldom, so that in a storm it does not wander for ever. */

@@ -1,0 +1,78 @@
+package tideline.sync.link;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import tideline.sync.local.Context;
+import tideline.sync.wire.Lack;
+
+/** Decides what each peer is told about this replica, and when: heartbeats, what it still lacks, and its map. */
+final class Herald {
+    private static final long MAP_INTERVAL_MILLIS = 1_000;
+
+    /** A depot with many standby links sends its map down only this many of them at each tick. */
+    private static final int STANDBY_MAPS_A_TICK = 3;
+
+    private record Owed(Session by, Lack lack) {}
+
+    private final Context context;
+    private final Standing standing;
+    private boolean toldRestoring;
+
+    Herald(Context context, Standing standing) {
+        this.context = context;
+        this.standing = standing;
+        this.toldRestoring = standing.isRestoring();
+    }
+
+    /** Sends whatever is news, and the heartbeats that are due. */
+    void announce(List<Session> sessions) {
+        if (toldRestoring != standing.isRestoring()) {
+            toldRestoring = standing.isRestoring();
+            sessions.forEach(session -> session.sendMap(true));
+        }
+        List<Owed> owed = context.isDepot() ? owed(sessions) : List.of();
+        Standing.Report report = standing.report();
+        for (Session session : sessions) {
+            session.beat(report, owed.isEmpty() ? List.of() : owedByOthers(owed, session));
+        }
+    }
+
+    /** Positions say all that a streaming train needs, but depots need maps to find what the tree fails to bring. */
+    void exchangeMaps(List<Session> sessions) {
+        long dueMillis = context.nowMillis() - MAP_INTERVAL_MILLIS;
+        List<Session> due = sessions.stream()
+                .filter(session -> session.mapSentMillis() <= dueMillis)
+                .sorted(Comparator.comparingLong(Session::mapSentMillis))
+                .toList();
+        int standbyMaps = 0;
+        for (Session session : due) {
+            boolean wanted =
+                    session.isStreaming() ? session.isDepot() && context.isDepot() : standbyMaps < STANDBY_MAPS_A_TICK;
+            if (wanted && !session.knowsMap()) {
+                session.sendMap(false);
+                standbyMaps += session.isStreaming() ? 0 : 1;
+            }
+        }
+    }
+
+    private static List<Owed> owed(List<Session> sessions) {
+        List<Owed> owed = new ArrayList<>();
+        for (Session session : sessions) {
+            if (session.heard().lack(session.isStreaming()) instanceof Lack lack) {
+                owed.add(new Owed(session, lack));
+            }
+        }
+        owed.sort(Comparator.comparingInt(each -> each.lack().hops()));
+        return owed;
+    }
+
+    /** No peer is told what it owes itself, or two depots would each wait for the other. */
+    private static List<Lack> owedByOthers(List<Owed> owed, Session peer) {
+        return owed.stream()
+                .filter(each -> each.by() != peer)
+                .limit(Lack.MOST_IN_A_HEARTBEAT)
+                .map(Owed::lack)
+                .toList();
+    }
+}
