@@ -128,6 +128,7 @@ final class Tiers implements AutoCloseable {
         if (start.flushing().isEmpty()) {
             return;
         }
+        database.awaitCompaction();
         try (Staging staging = database.stage()) {
             List<Run> runs = start.runs();
             List<KeyRange> ranges = KeyRange.split(runs, (int) (1 + start.heapBytes() / FILE_BYTES));

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
@@ -13,6 +14,9 @@ import org.rocksdb.RocksDBException;
 /** Rows on disk, and a label that says which writes they add up to. The two change together or not at all. */
 public final class Database implements AutoCloseable {
     static final byte[] LABEL_KEY = {0};
+
+    private static final int MAX_UNMERGED_FILES = 3_000;
+    private static final long POLL_NANOS = 50_000_000;
 
     private final Tuning tuning;
     private final RocksDB db;
@@ -44,7 +48,7 @@ public final class Database implements AutoCloseable {
             return database;
         } catch (RocksDBException e) {
             tuning.close();
-            throw Failures.ofOpening(e);
+            throw Failures.of(e);
         } catch (IOException e) {
             throw Failures.of(e);
         }
@@ -65,7 +69,7 @@ public final class Database implements AutoCloseable {
                 db.close();
             }
             tuning.close();
-            throw Failures.ofOpening(e);
+            throw Failures.of(e);
         }
     }
 
@@ -79,6 +83,18 @@ public final class Database implements AutoCloseable {
         shared.retain();
         return new Staging(
                 tuning.options(), () -> stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst"), shared);
+    }
+
+    /** Waits while compaction is at work and far behind, since each file that it has yet to merge costs memory. */
+    public void awaitCompaction() {
+        try {
+            while (Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")) > MAX_UNMERGED_FILES
+                    && db.getLongProperty("rocksdb.num-running-compactions") > 0) {
+                LockSupport.parkNanos(POLL_NANOS);
+            }
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
     }
 
     /** Merges in the staged rows and replaces the label, durably and at one instant. For one thread at a time. */

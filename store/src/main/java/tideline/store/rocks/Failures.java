@@ -23,13 +23,6 @@ final class Failures {
                 : of(new IOException(failure.getMessage(), failure));
     }
 
-    /** A file that the store names and does not have is damage too. */
-    static RuntimeException ofOpening(RocksDBException failure) {
-        return String.valueOf(failure.getMessage()).contains("No such file")
-                ? new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure)
-                : of(failure);
-    }
-
     static RuntimeException of(IOException failure) {
         String message = String.valueOf(failure.getMessage());
         return message.contains("No space left") || message.contains("quota exceeded")
