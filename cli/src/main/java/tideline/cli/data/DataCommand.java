@@ -55,7 +55,7 @@ abstract class DataCommand implements Callable<Integer> {
                 Closeable _ = out::flush) {
             return run(client);
         } catch (Refused e) {
-            return fail(e.status() == 503 ? Exit.NOT_YET : Exit.FAILED, e.getMessage());
+            return fail(Exit.ofRefusal(e.status()), e.getMessage());
         } catch (NoAnswer e) {
             return fail(Exit.NO_ANSWER, e.getMessage());
         } catch (IllegalArgumentException e) {

@@ -14,4 +14,12 @@ enum Exit {
     Exit(int code) {
         this.code = code;
     }
+
+    static Exit ofRefusal(int httpStatus) {
+        return switch (httpStatus) {
+            case 400, 413 -> BAD_USAGE;
+            case 503 -> NOT_YET;
+            default -> FAILED;
+        };
+    }
 }

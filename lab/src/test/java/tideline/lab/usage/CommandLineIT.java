@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.cli.Main;
 import tideline.client.Endpoint;
 import tideline.client.Json;
 import tideline.client.Range;
@@ -57,20 +58,15 @@ class CommandLineIT {
 
     @Test
     void eachKindOfFailureHasItsOwnExitCode() throws Exception {
-        assertEquals(
-                1,
-                tideline("delete", "assets", "A1", "--token", GuardedDepot.READ_TOKEN)
-                        .exitCode());
-        assertEquals(2, tideline("put", "assets", "A1", "{").exitCode());
-        assertEquals(3, tideline("get", "assets", "A1").exitCode());
+        assertEquals(1, exitCode(GuardedDepot.READ_TOKEN, "delete", "assets", "A1"));
+        assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "put", "assets", "A1", "[]"));
+        assertEquals(3, exitCode(GuardedDepot.READ_TOKEN, "get", "assets", "A1"));
         assertEquals(
                 4,
                 tideline("patch", "assets", "A2", "{}", "--wait-for=peer", "--timeout=10ms")
                         .exitCode());
         assertTrue(client.records("assets", Json.class).get("A2").isPresent());
-        assertEquals(
-                5,
-                tideline("status", "--url", "127.0.0.1:" + Ports.freeBlock(1)).exitCode());
+        assertEquals(5, Main.commandLine().execute("status", "--url=127.0.0.1:" + Ports.freeBlock(1)));
     }
 
     @Test
@@ -115,6 +111,13 @@ class CommandLineIT {
 
         assertTrue(listed.contains("gone"));
         assertFalse(listed.contains("\033"));
+    }
+
+    /** In this JVM, which is quicker, and will do for a command that prints nothing. */
+    private static int exitCode(String token, String... arguments) {
+        var address = Stream.of("--url=" + depot.url(), "--ca=" + depot.authority(), "--token=" + token);
+        return Main.commandLine()
+                .execute(Stream.concat(Stream.of(arguments), address).toArray(String[]::new));
     }
 
     private static Outcome tideline(String... arguments) throws Exception {

@@ -186,7 +186,9 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
     /** Cut short, since Netty quotes in full what a stranger sent. */
     static String describe(Throwable failure) {
         String text = Objects.requireNonNullElse(
-                failure.getMessage(), failure.getClass().getSimpleName());
+                        failure.getMessage(), failure.getClass().getSimpleName())
+                // Netty starts with the name and the code of the system call, which tell an operator nothing.
+                .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
         return text.substring(0, Math.min(text.length(), 200));
     }
 }
