@@ -15,10 +15,10 @@ final class Cores {
 
     private Cores() {}
 
-    /** The last so many, or those before them, and so on. Trains share cores rather than take the first set. */
+    /** The last so many, or those before them, and so on. Trains share cores rather than take the first quarter. */
     static String ofTrain(int number, int each) throws IOException {
         List<Integer> allowed = allowed();
-        int sets = Math.max(1, allowed.size() / each - 1);
+        int sets = Math.max(1, allowed.size() * 3 / 4 / each);
         return text(allowed, Math.max(0, allowed.size() - each * (1 + number % sets)), each);
     }
 

@@ -30,20 +30,19 @@ final class Homecoming {
     private final CountDownLatch allCurrent = new CountDownLatch(1);
     private List<Arrival> arrivals = List.of();
     private double depotCpuSeconds;
-    private double depotBusyCores;
 
     /** Starts the replicas, with their links cut. */
     Homecoming(Site site, ReplicaProcess depot, int trainCount, Shape link) throws IOException, InterruptedException {
         this.site = site;
         this.depot = depot;
-        for (int number = 0; number < trainCount; number++) {
-            Train train = site.train(number, depot);
+        for (int i = 0; i < trainCount; i++) {
+            Train train = site.train(depot);
             train.link().shape(link);
             trains.add(train);
-            crews.add(new Clients(site, train.api(), 1 + number, 1));
+            crews.add(new Clients(site, train.api(), 1 + train.number(), 1));
         }
         Progress.say("starting a depot and %d trains", trainCount);
-        Parallel.forEach(site.replicas(), ReplicaProcess::start);
+        site.startAll();
     }
 
     static List<String> names(int trainCount) {
@@ -69,12 +68,11 @@ final class Homecoming {
     void run(Report report, Meanwhile meanwhile) throws IOException, InterruptedException {
         site.awaitIdle();
         System.gc(); // Or the garbage of the preparation would show up in the clients' latencies.
-        try (Paced fleet = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate());
+        try (Paced fleet = new Clients(
+                                site, depot.api(), 1_000 + trains.getFirst().number(), Workload.WRITERS)
+                        .writeAt(site.rate());
                 Crew crew = new Crew(site, crews.getFirst())) {
-            Thread.sleep(WARM_UP.dividedBy(2));
-            Meter before = new Meter(depot);
-            Thread.sleep(WARM_UP.dividedBy(2));
-            depotBusyCores = before.cores();
+            Thread.sleep(WARM_UP);
             fleet.latencies().reset();
             crew.startTiming();
             double safeSeconds = restoreLinks(meanwhile);
@@ -82,7 +80,7 @@ final class Homecoming {
             crew.reportTo(report);
             fleet.latencies().reportTo(report, "depot_batch");
         }
-        report.put("depot_cpu_seconds", depotCpuSeconds).put("depot_cores_before", depotBusyCores);
+        report.put("depot_cpu_seconds", depotCpuSeconds);
         report.put("depot_peak_mb", new Meter(depot).peakMegabytes());
         report.put("train_cpu_seconds", worst(Arrival::cpuSeconds)).put("train_peak_mb", worst(Arrival::peakMegabytes));
         report.put("snapshots", total("snapshots")).put("duplicates", total("duplicates"));
@@ -104,11 +102,6 @@ final class Homecoming {
     /** All that the depot spent until then, the fleet's writes included. */
     double depotCpuSeconds() {
         return depotCpuSeconds;
-    }
-
-    /** What it spent beyond what the fleet's writes were costing it just before. */
-    double depotAddedCpuSeconds() {
-        return depotCpuSeconds - depotBusyCores * seconds();
     }
 
     long linkBytes() {

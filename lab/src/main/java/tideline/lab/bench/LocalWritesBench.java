@@ -22,9 +22,9 @@ final class LocalWritesBench extends Benchmark {
     @Override
     void measure(Site site, Report report) throws IOException, InterruptedException {
         ReplicaProcess depot = site.depot(Past.DEPOT);
-        Train train = site.train(0, depot);
+        Train train = site.train(depot);
         train.link().heal();
-        Parallel.forEach(site.replicas(), ReplicaProcess::start);
+        site.startAll();
         List<Clients> clients = IntStream.range(0, clientCount + BATCH_CLIENTS)
                 .mapToObj(group -> new Clients(site, train.api(), group, 10))
                 .toList();

@@ -9,7 +9,20 @@ import java.math.MathContext;
 final class Report {
     private static final MathContext SIGNIFICANT = new MathContext(3);
 
-    private final ObjectNode figures = JsonNodeFactory.instance.objectNode();
+    private final ObjectNode figures;
+
+    Report() {
+        this(JsonNodeFactory.instance.objectNode());
+    }
+
+    private Report(ObjectNode figures) {
+        this.figures = figures;
+    }
+
+    /** Figures of their own, under one name. */
+    Report section(String name) {
+        return new Report(figures.putObject(name));
+    }
 
     Report put(String name, String value) {
         figures.put(name, value);

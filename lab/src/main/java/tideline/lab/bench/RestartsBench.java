@@ -34,9 +34,9 @@ final class RestartsBench extends Benchmark {
             report.put("clocks", past.lineage().size());
         }
         ReplicaProcess depot = site.depot(Past.DEPOT);
-        Train train = site.train(0, depot);
+        Train train = site.train(depot);
         Stopwatch watch = new Stopwatch();
-        Parallel.forEach(site.replicas(), ReplicaProcess::start);
+        site.startAll();
         report.put("start_seconds", watch.seconds());
         site.awaitIdle();
         countBytes(train, report);

@@ -78,18 +78,31 @@ final class Site implements AutoCloseable {
         return add(spec(name, Role.DEPOT).withFlags(flags));
     }
 
-    /** Not yet started, and its link is cut. */
-    Train train(int number, ReplicaProcess depot, String... flags) throws IOException {
-        return trainOn(coresOfTrain(number), number, depot, flags);
+    /** The next train by number. It is not yet started, and its link is cut. */
+    Train train(ReplicaProcess depot, String... flags) throws IOException {
+        return trainOn(coresOfTrain(links.size()), depot, flags);
     }
 
     /** As {@link #train}, but on the cores that no other train uses, where a storm of them cannot starve it. */
-    Train trainBesideDepot(int number, ReplicaProcess depot) throws IOException {
-        return trainOn(Cores.leftToTheDepot(options.trainCores), number, depot);
+    Train trainBesideDepot(ReplicaProcess depot) throws IOException {
+        return trainOn(Cores.leftToTheDepot(options.trainCores), depot);
     }
 
     List<ReplicaProcess> replicas() {
         return List.copyOf(replicas);
+    }
+
+    /** Starts the replicas that are not running. */
+    void startAll() throws IOException, InterruptedException {
+        Parallel.forEach(
+                replicas.stream().filter(replica -> !replica.isRunning()).toList(), ReplicaProcess::start);
+    }
+
+    /** Ends a train, and frees its disk. */
+    void retire(Train train) throws IOException {
+        replicas.remove(train.replica());
+        train.replica().kill();
+        train.replica().wipe();
     }
 
     /** Waits until the replicas have finished any compaction that their preparation left, which is not under test. */
@@ -118,7 +131,8 @@ final class Site implements AutoCloseable {
         Folders.delete(root);
     }
 
-    private Train trainOn(String cores, int number, ReplicaProcess depot, String... flags) throws IOException {
+    private Train trainOn(String cores, ReplicaProcess depot, String... flags) throws IOException {
+        int number = links.size();
         LinkProxy link = LinkProxy.to(depot.spec().link());
         links.add(link);
         link.cut();

@@ -1,7 +1,6 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,8 +17,8 @@ final class SnapshotBench extends Benchmark {
     @Option(names = "--trains", description = "How many return together.")
     private int trains = 1;
 
-    @Option(names = "--empty", description = "The trains have empty disks, so the snapshot is a full one.")
-    private boolean empty;
+    @Option(names = "--then-empty", description = "Afterwards, times the full snapshot that a train with no data gets.")
+    private boolean thenEmpty;
 
     @Option(names = "--cuts", description = "How often to break the first train's connection on the way.")
     private int cuts;
@@ -34,16 +33,31 @@ final class SnapshotBench extends Benchmark {
 
     @Override
     void measure(Site site, Report report) throws IOException, InterruptedException {
-        report.put("writes", writes).put("trains", trains).put("empty", empty);
+        report.put("writes", writes).put("trains", trains);
         prepare(site);
         ReplicaProcess depot = site.depot(Past.DEPOT);
         Homecoming homecoming = new Homecoming(site, depot, trains, link.shape());
-        homecoming.writeOffline(empty ? 0 : writes, report);
+        homecoming.writeOffline(writes, report);
         homecoming.run(report, () -> keepCutting(homecoming));
-        WrongResult.unless(homecoming.total("snapshots") >= trains, "a train is current without a snapshot");
-        report.put("link_mb", homecoming.linkBytes() / 1e6 / trains).put("cuts", cutsMade);
-        report.put("live_writes", homecoming.total("writes") / trains);
-        link.reportTo(report, homecoming.seconds(), homecoming.linkBytes() / trains);
+        conclude(site, homecoming, report.put("cuts", cutsMade));
+        if (thenEmpty) {
+            for (Train train : homecoming.trains()) {
+                site.retire(train);
+            }
+            Report full = report.section("full");
+            Homecoming newcomer = new Homecoming(site, depot, 1, link.shape());
+            newcomer.run(full, () -> {});
+            conclude(site, newcomer, full);
+        }
+    }
+
+    private void conclude(Site site, Homecoming homecoming, Report report) throws IOException, InterruptedException {
+        int count = homecoming.trains().size();
+        WrongResult.unless(homecoming.total("snapshots") >= count, "a train is current without a snapshot");
+        report.put("link_mb", homecoming.linkBytes() / 1e6 / count);
+        report.put("live_writes", homecoming.total("writes") / count);
+        link.reportTo(report, homecoming.seconds(), homecoming.linkBytes() / count);
+        Progress.say("so far: %s", report);
         Agreement.check(site, report);
     }
 
@@ -51,7 +65,7 @@ final class SnapshotBench extends Benchmark {
         try (Past past = new Past(site, LOGGED_WRITES + writes + LOGGED_WRITES)) {
             past.preload();
             past.truncated(LOGGED_WRITES);
-            past.leaveWith(empty ? List.of() : Homecoming.names(trains));
+            past.leaveWith(Homecoming.names(trains));
             past.truncated(writes);
             past.logged(LOGGED_WRITES);
         }

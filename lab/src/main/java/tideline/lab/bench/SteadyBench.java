@@ -39,10 +39,10 @@ final class SteadyBench extends Benchmark {
             past.leaveWith(Homecoming.names(1));
         }
         ReplicaProcess depot = site.depot(Past.DEPOT, "--log-retention", retention);
-        Train train = site.train(0, depot, "--log-retention", retention);
+        Train train = site.train(depot, "--log-retention", retention);
         train.link().shape(link.shape());
         train.link().heal();
-        Parallel.forEach(site.replicas(), ReplicaProcess::start);
+        site.startAll();
         site.awaitIdle();
         try (FleetFeed feed = new FleetFeed(site, past, depot)) {
             Progress.say("warming up");

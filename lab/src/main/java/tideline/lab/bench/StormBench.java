@@ -44,7 +44,7 @@ final class StormBench extends Benchmark {
         }
         ReplicaProcess depot = site.depot(Past.DEPOT);
         Homecoming homecoming = new Homecoming(site, depot, trains, Shape.UNLIMITED);
-        Train stayed = site.trainBesideDepot(trains, depot);
+        Train stayed = site.trainBesideDepot(depot);
         stayed.link().heal();
         stayed.replica().start();
         homecoming.writeOffline(writes, report);
@@ -58,7 +58,6 @@ final class StormBench extends Benchmark {
         WrongResult.unless(homecoming.total("snapshots") == 0, "a train was sent to a snapshot");
         toVerdict.reportTo(report.put("handshakes", toVerdict.count()), "dial_to_verdict");
         report.put("writes_per_depot_cpu_second", homecoming.total("writes") / homecoming.depotCpuSeconds());
-        report.put("writes_per_added_cpu_second", homecoming.total("writes") / homecoming.depotAddedCpuSeconds());
         report.put("link_bytes_per_write", (double) homecoming.linkBytes() / homecoming.total("writes"));
         Agreement.check(site, report);
     }

@@ -37,6 +37,7 @@ final class VerdictsBench extends Benchmark {
         report.put("writes", writes);
         ClockMap allButOne = prepare(site);
         ReplicaProcess depot = site.depot(Past.DEPOT, "--log-retention", "12h");
+        Progress.say("starting a depot");
         depot.start();
         site.awaitIdle();
         fetchOneOldWrite(site, depot, allButOne, report);
