@@ -48,7 +48,7 @@ class ContentionTest {
                                     new Tag(writer, round),
                                     round * WRITERS + writer,
                                     0));
-                    shown = shown.merge(RecordState.of(writes.getLast())).withoutRemovals();
+                    shown = RecordState.of(writes.getLast());
                 }
                 depot.receive(writes, fleet);
                 depot.store.flush();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -61,7 +62,7 @@ class MergeModelTest {
         Replica run() {
             List<Replica> replicas =
                     List.of(new Replica("ann"), new Replica("bob"), new Replica("cat"), new Replica("ann"));
-            for (int step = 0; step < 80; step++) {
+            for (int step = 0; step < 60; step++) {
                 Replica replica = replicas.get(random.nextInt(replicas.size()));
                 Replica peer = replicas.get(random.nextInt(replicas.size()));
                 switch (random.nextInt(10)) {
@@ -94,14 +95,22 @@ class MergeModelTest {
             }
 
             void write() {
-                Edit edit = RandomEdits.next(random, key -> model.read(key, held));
+                List<Edit> edits = Stream.generate(() -> RandomEdits.next(random, key -> model.read(key, held)))
+                        .limit(random.nextInt(1, 4))
+                        .toList();
                 long highestStamp = log.stream().mapToLong(Write::stamp).max().orElse(0);
-                Write write = new Origin(lineage, name, this::state)
-                        .prepare(List.of(edit), next, highestStamp, random.nextInt(20))
-                        .getFirst();
-                next = new Tag(next.clock(), next.tick() + 1);
-                model.record(edit, name, write.tag(), write.stamp(), held);
-                apply(write);
+                List<Write> writes =
+                        new Origin(lineage, name, this::state).prepare(edits, next, highestStamp, random.nextInt(20));
+                next = new Tag(next.clock(), next.tick() + writes.size());
+                for (int i = 0; i < writes.size(); i++) {
+                    model.record(
+                            edits.get(i),
+                            name,
+                            writes.get(i).tag(),
+                            writes.get(i).stamp(),
+                            held);
+                    apply(writes.get(i));
+                }
             }
 
             void takeDelta(Replica source) {

@@ -34,10 +34,10 @@ public final class Origin {
      * @param highestStamp of all the writes that are held
      */
     public List<Write> prepare(List<Edit> edits, Tag first, long highestStamp, long wallMillis) {
-        Map<Key, RecordState> states = new HashMap<>();
+        Map<Key, Standing> records = new HashMap<>();
         for (Edit edit : edits) {
             if (edit.merge() == Merge.KEEP) {
-                states.computeIfAbsent(edit.key(), held);
+                records.computeIfAbsent(edit.key(), key -> new Standing(held.apply(key), this::isOwn));
             }
         }
         List<Write> writes = new ArrayList<>(edits.size());
@@ -45,16 +45,9 @@ public final class Origin {
         for (Edit edit : edits) {
             stamp = Stamps.next(stamp, wallMillis);
             Tag tag = new Tag(first.clock(), first.tick() + writes.size());
-            RecordState state = states.get(edit.key());
-            List<Version> survivors = state == null ? List.of() : state.survivors();
-            List<Replaced> replaces = edit.merge() == Merge.KEEP
-                    ? new Replacement(edit, tag.clock(), this::isOwn).among(survivors)
-                    : List.of();
-            Write write = new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces);
-            if (state != null) {
-                states.put(edit.key(), RecordState.after(survivors, write));
-            }
-            writes.add(write);
+            Standing standing = records.get(edit.key());
+            List<Replaced> replaces = standing == null ? List.of() : standing.take(edit, tag);
+            writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
         }
         return writes;
     }

@@ -32,18 +32,18 @@ public record RecordState(byte[] bytes) {
         return new RecordState(out.toBytes());
     }
 
-    static RecordState after(List<Version> survivors, Write write) {
-        ByteWriter out = new ByteWriter(256);
-        Entries.append(write, out);
-        survivors.forEach(version -> version.writeTo(out));
-        return new RecordState(out.toBytes());
+    public RecordState merge(RecordState other) {
+        return new RecordState(new ByteWriter(bytes.length + other.bytes.length)
+                        .raw(bytes)
+                        .raw(other.bytes)
+                        .buffer())
+                .reduced();
     }
 
-    public RecordState merge(RecordState other) {
-        ByteWriter both =
-                new ByteWriter(bytes.length + other.bytes.length).raw(bytes).raw(other.bytes);
-        ByteWriter out = new ByteWriter(both.size());
-        Entries.reduce(both.buffer(), 0, both.size(), out);
+    /** The shortest state that means the same. */
+    public RecordState reduced() {
+        ByteWriter out = new ByteWriter(bytes.length);
+        Entries.reduce(bytes, 0, bytes.length, out);
         return new RecordState(out.toBytes());
     }
 
@@ -51,13 +51,6 @@ public record RecordState(byte[] bytes) {
     public RecordState lacking(Coverage held) {
         ByteWriter out = new ByteWriter();
         Entries.appendLacking(bytes, 0, bytes.length, held, out);
-        return new RecordState(out.toBytes());
-    }
-
-    /** Shows the same, and is far smaller for a contended record, but may only be merged with later writes. */
-    public RecordState withoutRemovals() {
-        ByteWriter out = new ByteWriter();
-        survivors().forEach(version -> version.writeTo(out));
         return new RecordState(out.toBytes());
     }
 
