@@ -73,6 +73,10 @@ record Contents(Disk disk, List<Layer> flushing, List<Layer> fresh, Applied appl
         return new Contents(disk, flushing, layers, applied, step);
     }
 
+    Contents onDisk() {
+        return new Contents(disk, List.of(), List.of(), disk.flushed(), disk.step());
+    }
+
     Contents startingFlush() {
         return new Contents(
                 disk, Stream.concat(flushing.stream(), fresh.stream()).toList(), List.of(), applied, step);

@@ -3,6 +3,7 @@ package tideline.store;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
+import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
 
 /**
@@ -37,14 +38,16 @@ final class HotRecords {
     /** Keeps a state if it is worth it, and returns it or one that means the same. */
     RecordState offer(Key key, RecordState state, long step, @Nullable Known start) {
         int size = state.bytes().length;
-        if (size < LEAST_BYTES && start == null) {
+        // A record that is large only because one write was has nothing to gain.
+        if (start == null
+                && (size < LEAST_BYTES || Entries.firstEntries(state.bytes(), 0, size, 1) > size - LEAST_BYTES / 8)) {
             return state;
         }
         if (start != null && size <= start.reducedBytes() + Math.max(LEAST_BYTES, start.reducedBytes() / 4)) {
             keep(key, new Known(state, step, start.reducedBytes()));
             return state;
         }
-        RecordState reduced = state.merge(RecordState.EMPTY);
+        RecordState reduced = state.reduced();
         keep(key, new Known(reduced, step, reduced.bytes().length));
         return reduced;
     }

@@ -68,6 +68,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public View lastingView() {
+        return openLastingView();
+    }
+
+    @Override
     public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
         makeRoom(2 * budget.backlogBytes());
@@ -117,11 +122,8 @@ public final class RocksStore implements Store {
 
     @Override
     public SnapshotReader readSnapshot(ClockMap base) {
-        // The view lives long, and would keep a backlog's runs on the heap all that time.
-        if (tiers.contents().heapBytes() > budget.flushBytes()) {
-            tiers.flush();
-        }
-        return new ChunkMaker(openView(), new Coverage(lineage, base), budget.pageBytes(), budget.snapshotThreads());
+        return new ChunkMaker(
+                openLastingView(), new Coverage(lineage, base), budget.pageBytes(), budget.snapshotThreads());
     }
 
     @Override
@@ -145,6 +147,20 @@ public final class RocksStore implements Store {
 
     private ContentsView openView() {
         return new ContentsView(tiers.retain(), hot);
+    }
+
+    /** Every open view keeps its runs on the heap, and a few of a backlog's worth each would exhaust it. */
+    private ContentsView openLastingView() {
+        if (tiers.contents().heapBytes() <= budget.flushBytes()) {
+            return openView();
+        }
+        try {
+            tiers.flush();
+        } catch (DiskFullException _) {
+            // No flush can succeed, so the runs stay on the heap with or without this view.
+            return openView();
+        }
+        return new ContentsView(tiers.retain().onDisk(), new HotRecords(0));
     }
 
     private void show(List<Block> blocks) {

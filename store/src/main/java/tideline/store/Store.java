@@ -28,6 +28,14 @@ public interface Store extends AutoCloseable {
     View view();
 
     /**
+     * As {@link #view}, for one that will be open for long, as an export's is. It shows at least all that was applied
+     * before the call. May block.
+     */
+    default View lastingView() {
+        return view();
+    }
+
+    /**
      * Makes writes of a writer's edits, with consecutive ticks from {@code first}. Each sees the edits before it, and
      * its stamp outranks theirs and that of everything applied. Changes nothing. On the local thread.
      *

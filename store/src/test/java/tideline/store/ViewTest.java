@@ -94,6 +94,19 @@ class ViewTest {
     }
 
     @Test
+    void aLastingViewShowsAllThatWasAppliedBeforeIt(@TempDir Path folder) {
+        try (TestReplica busy = new TestReplica("bob", folder, new Budget(0, 1 << 20, 100))) {
+            for (int count = 1; count <= 5; count++) {
+                busy.write(List.of(put("r" + count, "n", "1")), 0);
+                try (View view = busy.store.lastingView()) {
+                    assertEquals(count, ids(view.all(null)).size());
+                    assertEquals(busy.store.applied(), view.applied());
+                }
+            }
+        }
+    }
+
+    @Test
     void usingAClosedViewThrowsAndDoesNotCrashTheProcess() {
         View view = replica.store.view();
         Iterator<Merged> records = view.all(null);

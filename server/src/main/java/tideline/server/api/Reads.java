@@ -8,6 +8,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Iterator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.record.Field;
@@ -73,7 +74,7 @@ final class Reads {
         State state = awaitCondition(call);
         call.request().awaitTurn();
         Response response = JsonOutput.answer(200, "application/x-ndjson", json -> {
-            try (View view = store.view()) {
+            try (View view = store.lastingView()) {
                 writeExport(view, json, call);
             }
         });
@@ -82,7 +83,7 @@ final class Reads {
 
     /** The SHA-256 of the export, so that anybody can check it. */
     Response digest(Call call) throws IOException {
-        return object(call, (view, json) -> {
+        return object(call, store::lastingView, (view, json) -> {
             MessageDigest digest = Tokens.sha256();
             long[] count = {0};
             JsonOutput.write(
@@ -157,10 +158,14 @@ final class Reads {
     }
 
     private Response object(Call call, Reading members) throws IOException {
+        return object(call, store::view, members);
+    }
+
+    private Response object(Call call, Supplier<View> views, Reading members) throws IOException {
         State state = awaitCondition(call);
         call.request().awaitTurn();
         Response response = JsonOutput.object(200, json -> {
-            try (View view = store.view()) {
+            try (View view = views.get()) {
                 members.write(view, json);
             }
         });
