@@ -34,6 +34,7 @@ public final class Json {
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNumberLength(Integer.MAX_VALUE)
                             .maxNameLength(Integer.MAX_VALUE)
+                            .maxNestingDepth(Integer.MAX_VALUE)
                             .build())
                     .build())
             // Writes merge field by field, so a record may hold fields that the class reading it does not know.

@@ -31,8 +31,8 @@ final class BodyParser {
     static final int MAX_BODY_BYTES = 1 << 20;
     static final String BODY_TOO_LARGE = "A write's body may be 1 MiB at most. Split it over several patches.";
 
-    /** Well under what common JSON libraries will read, so that no record can break the readers of an export. */
-    private static final int MAX_DEPTH = 512;
+    /** No legal body can be deeper. The parser takes memory for each level, and a batch's line may be 16 MiB. */
+    private static final int MAX_DEPTH = MAX_BODY_BYTES / 2;
 
     // Canonical names would be remembered across requests, and a client chooses how many and how long they are.
     private static final JsonFactory JSON = JsonFactory.builder()
@@ -72,7 +72,7 @@ final class BodyParser {
             }
             return result;
         } catch (StreamConstraintsException _) {
-            throw badRequest("The JSON nests more than " + MAX_DEPTH + " deep. Flatten it.");
+            throw badRequest("The JSON opens more brackets than a body of 1 MiB could close. Flatten it.");
         } catch (JsonProcessingException e) {
             throw badRequest("The JSON is not valid: " + quote(e.getOriginalMessage()) + ".");
         } catch (IOException e) {

@@ -43,7 +43,7 @@ class BadInputTest {
                 put(400, RECORD, "{\"a\":1} {}", "follows"),
                 put(400, RECORD, "{\"a\":1,\"a\":2}", "twice"),
                 put(400, RECORD, "{\"\\ud800\":1}", "surrogate"),
-                put(400, RECORD, "{\"a\":" + "[".repeat(100_000) + "}", "deep"),
+                put(400, RECORD, "{\"a\":" + "[".repeat(600_000) + "}", "brackets"),
                 put(413, RECORD, overLimit, "1 MiB"),
                 put(400, "/v1/records/Assets/1", "{}", "collection's name"),
                 put(400, "/v1/records/c/", "{}", "1 to 256"),

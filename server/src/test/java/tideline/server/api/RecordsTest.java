@@ -77,6 +77,14 @@ class RecordsTest {
         assertTrue(depot.get("/v1/records/large/1").text().contains(value));
     }
 
+    @Test
+    void aValueMayNestAsDeepAsItsBodyHasRoomFor() throws Exception {
+        String value = "[".repeat(500_000) + "]".repeat(500_000);
+        depot.put("/v1/records/deep/1", "{\"v\":" + value + "}").expect(200);
+        assertTrue(depot.get("/v1/records/deep/1").text().contains(value));
+        depot.call("DELETE", "/v1/records/deep/1", "").expect(200);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"a/b", "a+b c", "100%", "?#&", "\u0000", "é🚂", "\"\\\n"})
     void anyTextCanBeAnId(String id) throws Exception {
