@@ -50,9 +50,13 @@ final class Nemesis {
         stopped = true;
     }
 
-    /** If every depot of an unnamed fleet forgets it, they found another, and rightly turn its old trains away. */
+    /**
+     * If every depot of an unnamed fleet forgets it, or one that lists no peers does, another fleet is founded. Once
+     * that has a train and data of its own, nothing tells it from a stranger.
+     */
     private boolean isLastWitness(Machine victim) {
-        return fleet.name() == null && victim.number() == 0;
+        return fleet.name() == null
+                && (victim.number() == 0 || victim.settings().peers().isEmpty());
     }
 
     private void strike(Machine victim, Machine other) {

@@ -16,14 +16,22 @@ import tideline.sync.Tuning;
  * kinds of fault occur at all, since a run with every kind in it seldom stays calm long enough to get anywhere deep.
  */
 final class RandomRun {
+    /** Which depots list which. The hub of a star lists nobody. */
+    private enum Topology {
+        MESH,
+        CHAIN,
+        ONE_WAY_RING,
+        STAR
+    }
+
     private final Fleet fleet;
     private final RandomGenerator random;
-    private final boolean logsAreRoomy;
+    private final boolean hasHeadroom;
 
     private RandomRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
-        this.logsAreRoomy = random.nextInt(3) == 0;
+        this.hasHeadroom = random.nextInt(3) == 0;
     }
 
     /** @throws Violation if a check fails */
@@ -45,7 +53,7 @@ final class RandomRun {
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
-        if (logsAreRoomy) {
+        if (hasHeadroom) {
             recoverUnderLoad();
         }
         if (faults.stream().anyMatch(Fault::destroysData)) {
@@ -60,10 +68,10 @@ final class RandomRun {
     private void buildFleet() {
         fleet.network().setUsualRoute(new Route(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
         fleet.tune(new Tuning(
-                oneOf(2, 20, 1000),
+                hasHeadroom ? oneOf(20, 1000) : oneOf(2, 20, 1000),
                 oneOf(100, 1 << 20),
                 oneOf(64, 1 << 16),
-                oneOf(1, 8),
+                hasHeadroom ? 8 : oneOf(1, 8),
                 oneOf(1, 8),
                 oneOf(0, 8),
                 oneOf(1, 2, 4)));
@@ -74,10 +82,9 @@ final class RandomRun {
         List<String> depots = IntStream.rangeClosed(1, oneOf(1, 2, 2, 3, 3, 4, 5))
                 .mapToObj(number -> "depot-" + number)
                 .toList();
-        boolean mesh = random.nextBoolean();
+        Topology topology = Topology.values()[random.nextInt(Topology.values().length)];
         for (int i = 0; i < depots.size(); i++) {
-            List<String> peers =
-                    new ArrayList<>(mesh ? depots : depots.subList(Math.max(0, i - 1), Math.min(i + 2, depots.size())));
+            List<String> peers = new ArrayList<>(peersOf(i, depots, topology));
             peers.remove(depots.get(i));
             fleet.limitLogs(anyLimits());
             describe(fleet.addDepot(depots.get(i), peers.toArray(String[]::new)));
@@ -92,17 +99,27 @@ final class RandomRun {
         }
     }
 
+    private static List<String> peersOf(int depot, List<String> depots, Topology topology) {
+        int last = depots.size() - 1;
+        return switch (topology) {
+            case MESH -> depots;
+            case CHAIN -> depots.subList(Math.max(0, depot - 1), Math.min(depot + 1, last) + 1);
+            case ONE_WAY_RING -> List.of(depots.get(depot == last ? 0 : depot + 1));
+            case STAR -> List.of(depots.getLast());
+        };
+    }
+
     /** So small that the log is being truncated for most of the run. */
     private LogLimits anyLimits() {
         return new LogLimits(
                 oneOf(10_000, 10_000, 30_000, 600_000),
-                logsAreRoomy ? 1 << 30 : oneOf(3_000, 20_000, 1 << 30),
+                hasHeadroom ? 1 << 30 : oneOf(3_000, 20_000, 1 << 30),
                 oneOf(500, 4_000));
     }
 
     /**
-     * A real fleet's writes never stop, so recovery must not need them to. It does need a log that can hold what is
-     * written while one snapshot is sent.
+     * A real fleet's writes never stop, so recovery must not need them to. It does need headroom: a log that holds what
+     * is written while one snapshot is sent, and live streams that are not all queueing for one slot as backlogs.
      */
     private void recoverUnderLoad() {
         fleet.endFaults();
@@ -113,7 +130,7 @@ final class RandomRun {
     private void load(long untilMillis, BooleanSupplier enough) {
         int longestGapMillis = oneOf(300, 1_000, 4_000);
         while (fleet.nowMillis() < untilMillis && !enough.getAsBoolean()) {
-            fleet.clients().write(fleet.anyMachine(), oneOf(1, 1, 1, 2, 6));
+            fleet.clients().write(fleet.anyMachine(), random.nextInt(300) == 0 ? 120 : oneOf(1, 1, 1, 2, 6));
             fleet.runFor(Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 5 : longestGapMillis)));
         }
     }

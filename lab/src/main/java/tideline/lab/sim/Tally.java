@@ -28,6 +28,8 @@ final class Tally {
             count(Milestone.SNAPSHOT_INSTALLED);
         } else if (event instanceof Event.LeaseBroken) {
             count(Milestone.LEASE_BROKEN);
+        } else if (event instanceof Event.SentOn) {
+            count(Milestone.TRAIN_SENT_ON);
         } else if (event instanceof Event.OldDisk) {
             count(Milestone.OLD_DISK_NOTICED);
         }
