@@ -131,10 +131,16 @@ final class Tiers implements AutoCloseable {
         database.awaitCompaction();
         try (Staging staging = database.stage()) {
             List<Run> runs = start.runs();
-            List<KeyRange> ranges = KeyRange.split(runs, (int) (1 + start.heapBytes() / FILE_BYTES));
+            List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()));
             workers.forEach(ranges, range -> staging.write(range.of(runs)));
             ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
         }
+    }
+
+    /** Rounded up to whole turns of the cores if that takes no more than halving the files, so that none stands idle. */
+    private static int filesFor(long bytes) {
+        int files = (int) (1 + bytes / FILE_BYTES);
+        return 2 * files > Workers.CORES ? Math.ceilDiv(files, Workers.CORES) * Workers.CORES : files;
     }
 
     private void ingest(Staging staging, Applied label, BiFunction<Contents, Edition, Contents> change) {

@@ -3,6 +3,7 @@ package tideline.store.run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,16 +11,17 @@ import org.jspecify.annotations.Nullable;
 public record KeyRange(byte[] from, byte @Nullable [] until) {
     private static final int SAMPLES_PER_PART = 64;
 
-    /** Ranges that cover every key and hold about as many of the runs' rows each. */
+    /** Ranges that cover every key and hold about as many of the runs' bytes each. */
     public static List<KeyRange> split(List<Run> runs, int parts) {
-        long stride = 1 + runs.stream().mapToLong(Run::size).sum() / ((long) parts * SAMPLES_PER_PART);
+        long stride = 1 + runs.stream().mapToLong(Run::rowBytes).sum() / ((long) parts * SAMPLES_PER_PART);
         List<byte[]> samples = new ArrayList<>();
-        long row = 0;
         for (Run run : runs) {
-            for (; row < run.size(); row += stride) {
-                samples.add(run.keyAt((int) row));
+            // Random, or runs that are all alike would all be sampled in the same places.
+            for (long offset = ThreadLocalRandom.current().nextLong(stride);
+                    offset < run.rowBytes();
+                    offset += stride) {
+                samples.add(run.keyAround((int) offset));
             }
-            row -= run.size();
         }
         samples.sort(Arrays::compareUnsigned);
         return between(IntStream.range(1, samples.isEmpty() ? 1 : parts)

@@ -32,7 +32,7 @@ public final class Run {
     public static Run merge(List<Run> runs) {
         Rows rows = new Rows(
                 runs.stream().mapToInt(Run::size).sum(),
-                runs.stream().mapToInt(run -> run.bounds[2 * run.size]).sum());
+                runs.stream().mapToInt(Run::rowBytes).sum());
         Cursor merged = new MergedCursor(runs.stream().map(Run::cursor).toList());
         while (merged.next()) {
             rows.startKey().raw(merged.bytes(), merged.keyFrom(), merged.keySize());
@@ -49,7 +49,14 @@ public final class Run {
         return bytes.length + (long) Integer.BYTES * bounds.length;
     }
 
-    public byte[] keyAt(int row) {
+    int rowBytes() {
+        return bounds[2 * size];
+    }
+
+    /** The key of the row that has the byte at this offset. */
+    byte[] keyAround(int offset) {
+        int found = Arrays.binarySearch(bounds, 0, 2 * size, offset);
+        int row = (found < 0 ? -2 - found : found) / 2;
         return Arrays.copyOfRange(bytes, bounds[2 * row], bounds[2 * row + 1]);
     }
 
