@@ -18,3 +18,4 @@
 | At the bound on connections, accepting resumed only when one closed, not when they fell idle, so a newcomer could wait 15 minutes. | Rereading the code | `HttpService.makeRoom` looks again every 50 ms; `HttpServiceTest` |
 | A client that closed its sending side after a large body lost its answer, one time in three: with reading paused, Netty's epoll transport drops such a socket from its set, and then fails to add it back. | `HttpServiceTest` failing now and then, repeated 500 times | Clients are served by the JDK's selector; 0 failures in 620 |
 | An overloaded depot was taken for a broken tree, and the grafts that followed sent it its backlog several times | the rig: a storm of 240 replicas on saturated hosts | graft only when nothing is arriving; a stream that is far behind takes the turn |
+| A receiver with too little room fetched the same snapshot again without pause | restoring onto a 30 MB file system | wait for clearly more room, or five times as long as the attempt took |

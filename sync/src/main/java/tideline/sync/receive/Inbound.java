@@ -199,8 +199,9 @@ public final class Inbound {
         context.report(new Event.VerdictReceived(peer.name(), given.verdict()));
         boolean snapshot = given.verdict().kind() == Verdict.Kind.BELOW_CUTOFF;
         long obtainableElsewhere = peer.role() == Role.DEPOT ? given.verdict().missingWrites() : given.relayedWrites();
-        if (snapshot
-                && (sink.installation().isUnderWay() || sink.committer().isDiskFull() || !link.settlesForSnapshot())) {
+        boolean lacksRoom =
+                sink.committer().isDiskFull() || sink.installation().shortfall().persists();
+        if (snapshot && (sink.installation().isUnderWay() || lacksRoom || !link.settlesForSnapshot())) {
             nextAskMillis = context.nowMillis() + SNAPSHOT_RETRY_MILLIS;
             cancel();
         } else if ((snapshot || obtainableElsewhere > 0) && !sink.turn().take(this, asked.round())) {

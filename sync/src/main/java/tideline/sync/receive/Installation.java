@@ -43,6 +43,7 @@ public final class Installation {
     private final Committer committer;
     private final Applier applier;
     private final Confirmations confirmations;
+    private final Shortfall shortfall;
     private @Nullable Staging staging;
     private Phase phase = new Idle();
 
@@ -53,6 +54,7 @@ public final class Installation {
         this.committer = committer;
         this.applier = applier;
         this.confirmations = confirmations;
+        this.shortfall = new Shortfall(context);
     }
 
     /** While this is so, the newest map is about to leap, and a request would be wasted. */
@@ -108,6 +110,10 @@ public final class Installation {
             discard();
         }
         return staging;
+    }
+
+    Shortfall shortfall() {
+        return shortfall;
     }
 
     Staging stage(long snapshotId, ClockMap map) {

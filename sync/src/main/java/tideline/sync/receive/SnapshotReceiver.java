@@ -17,9 +17,11 @@ final class SnapshotReceiver implements Intake {
     private final Ruling ruling;
     private final Runnable askAgain;
     private final Credit credit;
+    private final long startedMillis;
     private @Nullable Staging staging;
     private Pace pace;
     private long totalChunks;
+    private long receivedBytes;
     private boolean complete;
     private boolean closed;
 
@@ -29,6 +31,7 @@ final class SnapshotReceiver implements Intake {
         this.peer = peer;
         this.ruling = ruling;
         this.askAgain = askAgain;
+        startedMillis = context.nowMillis();
         credit = new Credit(peer, ruling.stream());
         pace = new Pace(context.nowMillis(), 0);
     }
@@ -52,6 +55,7 @@ final class SnapshotReceiver implements Intake {
         Staging staged = offered();
         int sizeBytes = chunk.bytes().length;
         credit.received(sizeBytes);
+        receivedBytes += sizeBytes;
         totalChunks = chunk.total();
         pace.note(context.nowMillis(), -staged.chunks());
         staged.add(chunk.bytes(), outcome -> react(outcome, () -> credit.confirm(sizeBytes)));
@@ -96,7 +100,10 @@ final class SnapshotReceiver implements Intake {
         if (!closed) {
             switch (outcome) {
                 case DONE -> onDone.run();
-                case DISK_FULL -> askAgain.run();
+                case DISK_FULL -> {
+                    sink.installation().shortfall().note(receivedBytes, context.nowMillis() - startedMillis);
+                    askAgain.run();
+                }
                 case MALFORMED -> peer.drop("bad snapshot");
             }
         }

@@ -1,0 +1,30 @@
+package tideline.sync.receive;
+
+import tideline.sync.local.Context;
+
+/** Remembers that a snapshot did not fit on the disk, so that it is not fetched again and again in vain. */
+final class Shortfall {
+    /** Staged files are larger than the chunks that they come from, and the snapshot had not ended. */
+    private static final int ROOM_PER_BYTE_RECEIVED = 4;
+
+    private static final int PAUSE_PER_MILLI_SPENT = 5;
+    private static final long LONGEST_PAUSE_MILLIS = 30 * 60_000;
+
+    private final Context context;
+    private long wantedBytes;
+    private long retryMillis = Long.MIN_VALUE;
+
+    Shortfall(Context context) {
+        this.context = context;
+    }
+
+    void note(long receivedBytes, long spentMillis) {
+        wantedBytes = ROOM_PER_BYTE_RECEIVED * receivedBytes;
+        retryMillis = context.nowMillis() + Math.min(PAUSE_PER_MILLI_SPENT * spentMillis, LONGEST_PAUSE_MILLIS);
+    }
+
+    /** Until there is clearly more room, or it is time to find out whether there is just enough. */
+    boolean persists() {
+        return context.nowMillis() < retryMillis && context.storage().disk().usableBytes() < wantedBytes;
+    }
+}
