@@ -7,8 +7,8 @@ import tideline.record.block.Blocks;
 
 /** Joins a segment's small blocks, which compress badly, and leaves its large ones as they are. */
 final class Repacking {
-    private static final int LARGE_WRITES = 1 << 14;
-    private static final int LARGE_RAW_BYTES = 1 << 20;
+    private static final int LARGE_WRITES = 1 << 15;
+    private static final int LARGE_RAW_BYTES = 3 << 20;
 
     /** Bounds the memory that joining takes, since a segment may decode to a thousand times its size. */
     private static final int MOST_JOINED_RAW_BYTES = 16 << 20;
