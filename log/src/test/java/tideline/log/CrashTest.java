@@ -23,7 +23,7 @@ class CrashTest {
 
     @Test
     void noMixOfFaultsLosesAConfirmedWriteOrKeepsHalfAnAppend() {
-        LongStream.range(0, 200).forEach(seed -> {
+        LongStream.range(0, 400).forEach(seed -> {
             try {
                 new Run(seed).run();
             } catch (RuntimeException | AssertionError failure) {
