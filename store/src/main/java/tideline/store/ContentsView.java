@@ -83,7 +83,7 @@ final class ContentsView implements RowSource {
     @Override
     public void readFrom(byte[] key, Consumer<Cursor> reader) {
         requireOpen();
-        try (DiskCursor onDisk = disk.cursor(key)) {
+        try (DiskCursor onDisk = disk.cursor(key, true)) {
             reader.accept(withRuns(onDisk, key));
         }
     }
@@ -109,7 +109,7 @@ final class ContentsView implements RowSource {
 
     private Cursor rows(byte[] from) {
         requireOpen();
-        DiskCursor onDisk = disk.cursor(from);
+        DiskCursor onDisk = disk.cursor(from, false);
         cursors.add(onDisk);
         return withRuns(onDisk, from);
     }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -34,6 +35,10 @@ public final class RandomEdits {
                 fields.add(
                         op == Op.PATCH && random.nextInt(5) == 0 ? Field.removal(name) : Field.of(name, value(random)));
             }
+        }
+        if (op != Op.DELETE && random.nextInt(30) == 0) {
+            // Past the size at which the rules stop searching lists.
+            IntStream.range(0, 15).forEach(i -> fields.add(Field.of("wide" + i, value(random))));
         }
         Collections.shuffle(fields, random);
         Merged record = shown.apply(key);

@@ -3,9 +3,7 @@ package tideline.record.merge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
@@ -57,7 +55,7 @@ public record RecordState(byte[] bytes) {
     /** The record as readers see it, or null if it does not exist. */
     public @Nullable Merged visible(Key key) {
         Tag newest = null;
-        Set<Slice> shown = new HashSet<>();
+        SmallSet<Slice> shown = new SmallSet<>();
         List<Field> body = new ArrayList<>();
         List<Conflict> conflicts = new ArrayList<>();
         for (Version version : survivors()) {

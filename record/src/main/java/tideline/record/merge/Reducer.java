@@ -1,9 +1,7 @@
 package tideline.record.merge;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reducer {
     private final Removals removals;
-    private final Set<Slice> hidden = new HashSet<>();
-    private final Set<Slot> overwritten = new HashSet<>();
+    private final SmallSet<Slice> hidden = new SmallSet<>();
+    private final SmallSet<Slot> overwritten = new SmallSet<>();
 
     /** A shortcut for readings, which mostly hide one another whole. */
     private @Nullable Slice lastHiddenNames;
@@ -66,6 +64,12 @@ final class Reducer {
     }
 
     private Version restOf(Version version, boolean hasOlder) {
+        if (!hasOlder
+                && hidden.isEmpty()
+                && overwritten.isEmpty()
+                && removals.list().isEmpty()) {
+            return version;
+        }
         List<Cell> cells = version.cells();
         List<Cell> rest = new ArrayList<>(cells.size());
         boolean changed = false;

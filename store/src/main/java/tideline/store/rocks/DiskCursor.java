@@ -10,11 +10,13 @@ import tideline.store.run.Keys;
 public final class DiskCursor extends Cursor implements AutoCloseable {
     private final RocksIterator iterator;
     private final byte[] from;
+    private final boolean reduces;
     private byte[] row = new byte[4 * Keys.MAX_BYTES];
     private boolean started;
     private boolean ended;
 
-    DiskCursor(RocksIterator iterator, byte[] from) {
+    DiskCursor(RocksIterator iterator, byte[] from, boolean reduces) {
+        this.reduces = reduces;
         this.iterator = iterator;
         this.from = from;
     }
@@ -24,11 +26,10 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
         if (!iterator.isOwningHandle()) {
             throw new IllegalStateException("the view is closed");
         }
-        if (!started) {
-            iterator.seek(from);
-            started = true;
-        } else if (!ended) {
-            iterator.next();
+        if (reduces) {
+            step();
+        } else {
+            MergeOperator.JOINING_ONLY.run(this::step);
         }
         ended = !iterator.isValid();
         if (ended) {
@@ -42,6 +43,15 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
     @Override
     public void close() {
         iterator.close();
+    }
+
+    private void step() {
+        if (!started) {
+            iterator.seek(from);
+            started = true;
+        } else if (!ended) {
+            iterator.next();
+        }
     }
 
     /** An iterator that meets a bad checksum looks just like one that has finished. */

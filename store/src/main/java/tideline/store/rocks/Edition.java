@@ -44,7 +44,7 @@ public final class Edition {
     /** A row's entries, not necessarily reduced. */
     public byte @Nullable [] get(byte[] key) {
         try {
-            return ScopedValue.where(MergeOperator.JOIN_ONLY, true).call(() -> db.get(pointReads, key));
+            return MergeOperator.JOINING_ONLY.call(() -> db.get(pointReads, key));
         } catch (RocksDBException e) {
             throw Failures.of(e);
         }
@@ -55,8 +55,12 @@ public final class Edition {
         return Cuts.every(everyBytes, db);
     }
 
-    /** Must be closed before the share is released. */
-    public DiskCursor cursor(byte[] from) {
-        return new DiskCursor(db.newIterator(scans), from);
+    /**
+     * Must be closed before the share is released.
+     *
+     * @param reduces whether its rows must be as short as they can be
+     */
+    public DiskCursor cursor(byte[] from, boolean reduces) {
+        return new DiskCursor(db.newIterator(scans), from, reduces);
     }
 }

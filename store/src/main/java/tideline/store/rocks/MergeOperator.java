@@ -18,8 +18,10 @@ import tideline.record.merge.Entries;
  * one row however it was written, nothing is read to apply a write, and compaction frees whatever has been replaced.
  */
 final class MergeOperator {
-    /** Bound while the caller would rather have the entries merely joined, as it will go through them anyway. */
-    static final ScopedValue<Boolean> JOIN_ONLY = ScopedValue.newInstance();
+    private static final ScopedValue<Boolean> JOIN_ONLY = ScopedValue.newInstance();
+
+    /** For a caller that would rather have the entries merely joined, as it will go through them anyway. */
+    static final ScopedValue.Carrier JOINING_ONLY = ScopedValue.where(JOIN_ONLY, true);
 
     private static final Class<?> WORD = long.class;
     private static final MethodHandles.Lookup SELF = MethodHandles.lookup();
