@@ -19,3 +19,7 @@
 | A client that closed its sending side after a large body lost its answer, one time in three: with reading paused, Netty's epoll transport drops such a socket from its set, and then fails to add it back. | `HttpServiceTest` failing now and then, repeated 500 times | Clients are served by the JDK's selector; 0 failures in 620 |
 | An overloaded depot was taken for a broken tree, and the grafts that followed sent it its backlog several times | the rig: a storm of 240 replicas on saturated hosts | graft only when nothing is arriving; a stream that is far behind takes the turn |
 | A receiver with too little room fetched the same snapshot again without pause | restoring onto a 30 MB file system | wait for clearly more room, or five times as long as the attempt took |
+| On a slow link a replica said `current` throughout a long transfer, because the heartbeat announcing it was queued behind it | the independent check | a link that delivers while its heartbeat is overdue makes the replica `catching-up` |
+| Status could say `offline` and show the link as up | the independent check | status applies the silence rule first |
+| Without TLS or `--fleet`, a fleet with a depot of a familiar name was merged, and a wiped root that a new train reached first was refused for ever | the independent check; the simulator too, for the second | a known depot is recognised by its disk's age, and a fleet remembers its former ids |
+| After a snapshot, `current` came a moment before the clock maps and `received.snapshots` moved | two scripted simulator cases, after an unrelated change shifted their timing | no target is crossed off until the install is complete |

@@ -37,3 +37,8 @@ fell 2 s behind. Others grafted onto it, it fetched the same 1.3 million writes 
 verdicts in 45 s; one depot stayed 40 s behind. The repair was feeding the overload. Now a link is grafted only when *none* of
 what it announced has arrived for a second (`Debt`), or after 15 s, and a stream that falls far behind takes the turn, so that no
 second stream fetches its backlog.
+
+**A heartbeat does not bypass TCP.** It is outside our window, but not ahead of a block that is already being sent. On a link
+capped at 40 KB/s the independent check saw a train say `current` for the whole 15 s of a transfer: the announcement was behind
+the data, and the data kept the link alive. Now a link that is still delivering, while its last heartbeat is old, counts as having
+announced something. A link that is simply silent does not, or a depot would be catching up whenever a train entered a tunnel.

@@ -26,7 +26,19 @@ than the least of its neighbours', and 0 if it has a peer that is silent or not 
 is one small number in a heartbeat, and costs 64 one-way trips, once.
 
 **Which fleet.** Without TLS nothing but a fleet id keeps two fleets apart, and the obvious rule (refuse a different id once
-both have data) locks out for good a wiped depot that has no peers: it founds a new fleet at once and may take a write
-before its trains redial. So ids are ranked by how much company they have had, and a weaker claim is let in if the
-stronger side has met that name before. One hole remains: if a brand-new train reaches the wiped depot before any old one,
-and the depot has taken writes, the old trains are refused. `--fleet NAME` closes it, and mends it afterwards.
+both have data) locks out for good a wiped depot that has no peers: it founds a new fleet at once, and may take a write
+before its trains redial.
+
+Our first rule ranked ids by how much company they had had, and let a weaker claim in if its name was known. We knew of one
+hole, and wrote it down rather than closing it. The independent check then failed the rule both ways:
+
+| case | should | first rule | now |
+|---|---|---|---|
+| A wiped lone depot takes writes | rejoin | rejoined | rejoins |
+| The same, and a new train reaches it first | rejoin | **split for ever** | rejoins, and so does the new train, at any depot |
+| Another fleet of depots, one with a familiar name | be refused | **merged** | refused, if it was founded in another way or ran at the same time |
+
+What tells a reborn depot from a namesake is time: its disk is younger than our last word from that name. A fleet also
+remembers its former ids, for members who were away when it changed. One case cannot be decided by any rule: a namesake,
+founded in the same way, after we last heard the real one. It is let in. A separate authority or `--fleet NAME` for each
+fleet removes all guessing, and the runbook uses both.

@@ -158,7 +158,8 @@ public final class Replica {
         return new Memo(
                 standing.needsRestoring(),
                 fleet.membership(),
-                fleet.met(),
+                fleet.bornMillis(),
+                fleet.depotsKnown(),
                 source.confirmations().confirmed(),
                 source.leases().all());
     }

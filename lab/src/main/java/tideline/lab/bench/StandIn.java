@@ -61,7 +61,7 @@ final class StandIn implements AutoCloseable {
     void link(ReplicaProcess depot, ClockMap held) throws IOException, InterruptedException {
         String address = "127.0.0.1:" + depot.spec().link().getPort();
         loop.execute(() -> connection = network.dial(address, new Listener()));
-        send(new Hello(name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), PreparedFolder.MEMBERSHIP));
+        send(new Hello(name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), 0, PreparedFolder.MEMBERSHIP));
         await(Hello.class);
         send(new Holding(held, false, true, false));
         await(Holding.class);

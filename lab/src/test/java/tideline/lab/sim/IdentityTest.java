@@ -151,4 +151,55 @@ class IdentityTest extends Script {
         assertFalse(wasReported(Event.Refused.class));
         assertEquals(8, depot.shown().size());
     }
+
+    @RepeatedTest(SEEDS)
+    void soIsOneThatANewTrainHasJoinedAndThenThatTrainAtAnyDepot() {
+        Machine branch = fleet.addDepot("depot-2", "depot-1");
+        fleet.converge();
+        Runnable trainReturns = fleet.network().isolate(train);
+        Runnable branchReturns = fleet.network().isolate(branch);
+        depot.restore(Machine.Image.blank());
+        depot.start();
+        Machine newcomer = fleet.addTrain("train-2", "depot-1", "depot-2");
+        fleet.runUntil(newcomer::isUp);
+        save(newcomer, 3);
+        runUntilShown(depot, 3);
+        fleet.network().separate(newcomer, depot);
+        Runnable newcomerReturns = fleet.network().separate(newcomer, branch);
+
+        trainReturns.run();
+        branchReturns.run();
+        runUntilShown(branch, 8);
+        save(newcomer, 1);
+        newcomerReturns.run();
+
+        runUntilShown(branch, 9);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNamesakeOfTheTrainsDepotIsRefusedIfItRanWhileTheRealOneDid() {
+        Machine.Image ours = depot.backUp();
+        Runnable trainReturns = fleet.network().isolate(train);
+        depot.restore(Machine.Image.blank());
+        depot.start();
+        save(depot, 3);
+        fleet.runFor(ofSeconds(2));
+        Machine.Image namesake = depot.backUp();
+        depot.restore(ours);
+        depot.start();
+        trainReturns.run();
+        fleet.runFor(ofSeconds(15));
+
+        depot.restore(namesake);
+        depot.start();
+        fleet.runFor(ofSeconds(30));
+
+        assertTrue(wasReported(Event.Refused.class));
+        assertEquals(List.of(3, 5), List.of(depot.held().size(), train.held().size()));
+    }
+
+    private void runUntilShown(Machine machine, int writes) {
+        fleet.runUntil(() -> machine.isUp() && machine.shown().size() == writes);
+    }
 }

@@ -133,6 +133,7 @@ final class Impostor implements Connection {
                 pick(List.of("impostor", "train-1", "depot-0")),
                 pick(List.of(Role.values())),
                 wild(),
+                wild(),
                 greeting.membership());
     }
 

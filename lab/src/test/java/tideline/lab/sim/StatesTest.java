@@ -9,8 +9,12 @@ import static tideline.sync.State.CURRENT;
 import static tideline.sync.State.OFFLINE;
 import static tideline.sync.State.RESTORING;
 
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.sync.State;
 
 class StatesTest extends Script {
@@ -49,6 +53,28 @@ class StatesTest extends Script {
         exit.run();
 
         staysUntilCaughtUp(depots.getFirst(), RESTORING);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainIsNotCurrentWhileTheHeartbeatIsStuckBehindALongBlock() {
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().setRoute(depot, train, Route.slow(1));
+        byte[] noise = new byte[20_000];
+        fleet.random().nextBytes(noise);
+
+        save(
+                depot,
+                Op.PUT,
+                Merge.KEEP,
+                "photo",
+                Field.of("jpeg", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        fleet.runFor(ofSeconds(6));
+
+        assertTrue(train.shown().isEmpty());
+        staysUntilCaughtUp(train, CATCHING_UP);
         finish();
     }
 

@@ -17,6 +17,9 @@ final class Announcements {
     /** The interface allows 5 s. The rest is slack for a state that is read a moment after it is worked out. */
     private static final long GRACE_MILLIS = 4_500;
 
+    /** A link that is still delivering this long after its last heartbeat left has the next one stuck in a queue. */
+    private static final long QUEUED_MILLIS = 2_500;
+
     private final Context context;
     private final Role role;
     private final Targets targets = new Targets();
@@ -24,6 +27,12 @@ final class Announcements {
     private @Nullable Heartbeat heartbeat;
     private long heartbeatMillis;
     private long skewMillis;
+
+    /** When the last heartbeat left, by this replica's clock. */
+    private long sentMillis;
+
+    /** The most that this replica's clock is known to be ahead of the peer's. */
+    private @Nullable Long offsetMillis;
 
     /** The peer's lack, for as long as this replica shares it. */
     private @Nullable Lack sharedLack;
@@ -44,10 +53,8 @@ final class Announcements {
 
     void on(Heartbeat latest, boolean streaming, Held applied) {
         long nowMillis = context.nowMillis();
+        sentMillis = departureOf(latest);
         if (streaming) {
-            long sentMillis = heartbeat == null
-                    ? nowMillis
-                    : Math.clamp(latest.echoMillis(), nowMillis - GRACE_MILLIS, nowMillis);
             // What a depot has just caught up on is no fresh news, and gets no grace.
             boolean urgent = heartbeat == null || isBehind();
             targets.announce(latest.logEnd(), sentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
@@ -90,8 +97,13 @@ final class Announcements {
     }
 
     /** When this peer stops the replica from being current, unless more arrives. */
-    long dueMillis(boolean streaming) {
-        return heartbeat == null || (streaming && isBehind()) ? Long.MIN_VALUE : targets.dueMillis();
+    long dueMillis(boolean streaming, long heardMillis) {
+        if (heartbeat == null || (streaming && isBehind())) {
+            return Long.MIN_VALUE;
+        }
+        // What a queued heartbeat announces is unknown, so it must be taken to be something.
+        boolean queued = heardMillis - sentMillis >= QUEUED_MILLIS;
+        return Math.min(targets.dueMillis(), queued ? sentMillis + GRACE_MILLIS : Targets.NEVER);
     }
 
     /** The depot's backlog that this replica is owed through this peer, if there is one. */
@@ -107,6 +119,18 @@ final class Announcements {
         return sharedLack == null || sharedLack.hops() == Lack.MAX_HOPS
                 ? null
                 : new Lack(sharedLack.witness(), sharedLack.hops() + 1);
+    }
+
+    /** An echo errs early by however long it queued on the way out, so the best one counts, fading for drift. */
+    private long departureOf(Heartbeat latest) {
+        long nowMillis = context.nowMillis();
+        if (latest.echoMillis() <= nowMillis) {
+            long offset = latest.echoMillis() - latest.sentMillis();
+            offsetMillis = offsetMillis == null ? offset : Math.max(offset, offsetMillis - 1);
+        }
+        return offsetMillis == null
+                ? nowMillis
+                : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - GRACE_MILLIS, nowMillis);
     }
 
     /** Whether the peer is a depot that is restoring, or lacks a third depot's backlog. */

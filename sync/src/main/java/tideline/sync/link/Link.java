@@ -33,6 +33,7 @@ final class Link implements Connection.Listener, Peer {
     private final Links links;
     private final @Nullable String address;
     private final Codec codec = new Codec();
+    private final Hello greeting;
     private final long openedMillis;
     private @Nullable Connection connection;
     private long heardMillis;
@@ -49,17 +50,16 @@ final class Link implements Connection.Listener, Peer {
         this.context = parts.context();
         this.links = links;
         this.address = address;
+        Fleet fleet = parts.fleet();
+        greeting = new Hello(
+                context.name(), context.settings().role(), parts.instance(), fleet.diskAgeMillis(), fleet.membership());
         openedMillis = context.nowMillis();
         heardMillis = openedMillis;
     }
 
     void open(Connection opened) {
         connection = opened;
-        send(new Hello(
-                context.name(),
-                context.settings().role(),
-                parts.instance(),
-                parts.fleet().membership()));
+        send(greeting);
     }
 
     /** The dialler's choice of this connection, among those that have said hello. */
@@ -231,7 +231,7 @@ final class Link implements Connection.Listener, Peer {
             refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
         } else if (peer.role() == Role.TRAIN && !context.isDepot()) {
             refuse("trains link only with depots");
-        } else if (!peer.name().equals(context.name()) && !parts.fleet().admits(peer.name(), peer.membership())) {
+        } else if (!peer.name().equals(context.name()) && !parts.fleet().admits(greeting, peer)) {
             refuse("%s and %s belong to different fleets".formatted(peer.name(), context.name()));
         } else {
             links.onGreeted(this);
@@ -243,7 +243,7 @@ final class Link implements Connection.Listener, Peer {
             drop("there is a link already");
             return;
         }
-        parts.fleet().join(peer.name(), peer.role(), peer.membership());
+        parts.fleet().join(greeting, peer);
         if (address == null) {
             proceed();
         }

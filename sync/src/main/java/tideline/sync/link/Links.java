@@ -70,7 +70,7 @@ public final class Links implements Installation.Barrier {
     }
 
     public void tick() {
-        List.copyOf(links).forEach(Link::dropIfSilent);
+        dropSilent();
         sessions.forEach(session -> session.outbound().renewLease());
         parts.source()
                 .upkeep()
@@ -85,6 +85,7 @@ public final class Links implements Installation.Barrier {
     }
 
     public List<Status.Link> describe() {
+        dropSilent();
         return Stream.concat(sessions.stream().map(Session::describe), dialler.describeUnlinked().stream())
                 .toList();
     }
@@ -211,8 +212,15 @@ public final class Links implements Installation.Barrier {
                         .noneMatch(other -> other.heard().targets().overdueWrite(nowMillis) != null);
     }
 
+    private void dropSilent() {
+        List.copyOf(links).forEach(Link::dropIfSilent);
+    }
+
     private void publish() {
-        sessions.forEach(Session::updateTargets);
+        // A snapshot is readable a moment before the log's maps and the counters say so. Nobody is current until then.
+        if (!parts.sink().installation().isMerging()) {
+            sessions.forEach(Session::updateTargets);
+        }
         standing.publish(sessions, dialler, memo);
     }
 

@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
@@ -97,7 +98,9 @@ final class Session implements Inbound.Link {
             case Heartbeat heartbeat -> {
                 heard.on(heartbeat, wanted || heartbeat.stance().wantsStream(), parts.applied());
                 if (!parts.fleet()
-                        .agreesWith(link.name(), link.role(), heartbeat.stance().membership())) {
+                        .agreesWith(
+                                Objects.requireNonNull(link.hello()),
+                                heartbeat.stance().membership())) {
                     link.drop("it has joined another fleet");
                 }
                 links.reconsider();

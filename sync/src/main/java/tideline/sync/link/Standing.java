@@ -50,7 +50,7 @@ public final class Standing {
         deadlines = new Deadlines(
                 needsRestoring || salvager.isPending(), alone ? Targets.NEVER : Long.MIN_VALUE, Targets.NEVER);
         if (alone && context.isDepot()) {
-            fleet.found();
+            fleet.found(true);
         }
     }
 
@@ -88,7 +88,10 @@ public final class Standing {
         long metMillis = Long.MIN_VALUE;
         boolean vouched = false;
         for (Session session : sessions) {
-            behindMillis = Math.min(behindMillis, session.heard().dueMillis(session.isStreaming()));
+            behindMillis = Math.min(
+                    behindMillis,
+                    session.heard()
+                            .dueMillis(session.isStreaming(), session.link().heardMillis()));
             if (session.isDepot()) {
                 offlineMillis = Math.max(offlineMillis, session.link().heardMillis() + Link.SILENCE_MILLIS);
                 metMillis = Math.max(metMillis, session.heard().targets().metMillis());
@@ -97,7 +100,7 @@ public final class Standing {
         }
         newFleetRadius = isRestoring() && context.isDepot() && dialler.hasHeardFromAll() ? radiusAmong(sessions) : 0;
         if (needsRestoring && newFleetRadius == WHOLE_FLEET_RADIUS) {
-            fleet.found();
+            fleet.found(!dialler.hasPeers());
             needsRestoring = false;
         }
         needsRestoring &= !(vouched

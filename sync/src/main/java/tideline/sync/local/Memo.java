@@ -14,12 +14,21 @@ import tideline.sync.wire.Membership;
  * The little that a replica remembers besides its writes, in one checksummed file. Losing it is safe: the replica is
  * then restoring, and keeps its log until peers have confirmed it again.
  *
- * @param met the names of the fleet's replicas that this one has linked with
+ * @param bornMillis when this disk was first used
+ * @param depots those that this replica has linked with
  * @param confirmed this replica's own writes that some peer has
  */
-public record Memo(boolean restoring, Membership membership, List<String> met, ClockMap confirmed, List<Lease> leases) {
+public record Memo(
+        boolean restoring,
+        Membership membership,
+        long bornMillis,
+        List<Depot> depots,
+        ClockMap confirmed,
+        List<Lease> leases) {
     public static final String FILE = "memo";
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+
+    public record Depot(String name, long heardMillis) {}
 
     public record Lease(String holder, long position) {}
 
@@ -38,7 +47,8 @@ public record Memo(boolean restoring, Membership membership, List<String> met, C
             return new Memo(
                     in.bool(),
                     Membership.readFrom(in),
-                    in.list(ByteReader::string),
+                    in.signedLong(),
+                    in.list(_ -> new Depot(in.string(), in.signedLong())),
                     ClockMap.readFrom(in),
                     in.list(_ -> new Lease(in.string(), in.varLong())));
         } catch (MalformedException _) {
@@ -48,13 +58,15 @@ public record Memo(boolean restoring, Membership membership, List<String> met, C
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public Memo forNewLog() {
-        return new Memo(true, membership, met, confirmed, List.of());
+        return new Memo(true, membership, bornMillis, depots, confirmed, List.of());
     }
 
     public void save(Disk disk) {
         ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
         membership.writeTo(out);
-        confirmed.writeTo(out.list(met, (name, _) -> out.string(name)));
+        out.signedLong(bornMillis)
+                .list(depots, (depot, _) -> out.string(depot.name()).signedLong(depot.heardMillis()));
+        confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
         byte[] body = out.toBytes();
         disk.replace(

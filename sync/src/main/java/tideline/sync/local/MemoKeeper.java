@@ -2,17 +2,18 @@ package tideline.sync.local;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.sync.host.Lane;
 
 /** Saves the {@link Memo} when it has changed: at once if it matters or has come to rest, and otherwise now and then. */
 public final class MemoKeeper {
-    private static final long LAZY_MILLIS = 5_000;
+    public static final long LAZY_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 1_000;
 
     private final Context context;
     private final Supplier<Memo> current;
     private @Nullable Memo saved;
-    private @Nullable Memo seen;
+    private ClockMap lastConfirmed = ClockMap.EMPTY;
     private long triedMillis;
     private boolean saving;
     private boolean failed;
@@ -35,9 +36,9 @@ public final class MemoKeeper {
             return;
         }
         Memo memo = current.get();
-        boolean atRest = memo.equals(seen);
-        seen = memo;
-        if (isUrgent(memo) || ((atRest || sinceMillis >= LAZY_MILLIS) && !memo.equals(saved))) {
+        boolean atRest = memo.confirmed().equals(lastConfirmed);
+        lastConfirmed = memo.confirmed();
+        if (isUrgent(memo, atRest) || (sinceMillis >= LAZY_MILLIS && !memo.equals(saved))) {
             saving = true;
             triedMillis = context.nowMillis();
             context.loop()
@@ -54,10 +55,12 @@ public final class MemoKeeper {
         }
     }
 
-    private boolean isUrgent(Memo memo) {
+    private boolean isUrgent(Memo memo, boolean atRest) {
         return saved == null
                 || saved.restoring() != memo.restoring()
                 || !saved.membership().equals(memo.membership())
-                || saved.leases().size() < memo.leases().size();
+                || saved.depots().size() != memo.depots().size()
+                || saved.leases().size() != memo.leases().size()
+                || (atRest && !saved.confirmed().equals(memo.confirmed()));
     }
 }

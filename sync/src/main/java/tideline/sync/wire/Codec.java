@@ -75,7 +75,7 @@ public final class Codec {
                         .varLong(VERSION)
                         .string(m.name())
                         .oneByte(m.role().ordinal());
-                m.membership().writeTo(out.fixedLong(m.instance()));
+                m.membership().writeTo(out.fixedLong(m.instance()).varLong(m.diskAgeMillis()));
             }
             case Refusal m -> out.oneByte('!').string(m.reason());
             case Holding m -> {
@@ -190,7 +190,8 @@ public final class Codec {
     private static Hello readHello(ByteReader in) {
         long version = in.varLong();
         MalformedException.unless(version == VERSION, "it speaks protocol " + version + ", not " + VERSION);
-        return new Hello(Clock.readWriter(in), readEnum(in, Role.values()), in.fixedLong(), Membership.readFrom(in));
+        return new Hello(
+                Clock.readWriter(in), readEnum(in, Role.values()), in.fixedLong(), count(in), Membership.readFrom(in));
     }
 
     private static void writeStance(Stance stance, ByteWriter out) {

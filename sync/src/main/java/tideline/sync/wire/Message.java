@@ -12,7 +12,7 @@ import tideline.sync.State;
 public sealed interface Message {
 
     /** @param instance random at each start, to tell a redial from a restart or a clone */
-    record Hello(String name, Role role, long instance, Membership membership) implements Message {}
+    record Hello(String name, Role role, long instance, long diskAgeMillis, Membership membership) implements Message {}
 
     record Refusal(String reason) implements Message {}
 
