@@ -62,7 +62,15 @@ final class Rates {
         }
         Sampled first = History.lastBy(samples, Sampled::at, period.from()).orElse(samples.getFirst());
         Sampled last = History.lastBy(samples, Sampled::at, period.to()).orElse(first);
-        long grown = Math.max(0, total.applyAsLong(last) - total.applyAsLong(first));
+        long grown = 0;
+        long before = total.applyAsLong(first);
+        for (Sampled sample : samples) {
+            if (first.at() < sample.at() && sample.at() <= last.at()) {
+                long now = total.applyAsLong(sample);
+                grown += now >= before ? now - before : now;
+                before = now;
+            }
+        }
         return grown == 0 ? 0 : grown * 1e3 / Math.max(1, last.at() - first.at());
     }
 }
