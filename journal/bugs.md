@@ -13,7 +13,7 @@
 | A train that was catching up counted its download as writes still to send, with minutes left | looking at the page of a real train on a slow link | the sender leaves out what it logged from that peer |
 | One flipped bit in a record type in RocksDB's manifest made `open` spin for ever | `FlippedBitsTest`, at 150 flips a file | check the record types first, and treat a bad one as damage |
 | A replica killed on a full disk could not start: replay insisted on flushing a backlog that had fitted in memory before | batches written until a small file system filled up, then `kill -9` | replay holds up to three backlogs in memory while the disk is full |
-| A source with an old disk, asked again on one link, could not place a clock of its own that the requester had learnt since: it resent writes, or forced a needless snapshot | the simulator, holding each verdict against what the requester really had (2% of seeds) | each request names the source's own writes, and an inquiry asks for all at once |
+| A source with an old disk, asked again on one link, could not place a clock of its own that the requester had learnt since: it resent writes, or forced a needless snapshot | the simulator, holding each verdict against what the requester really had (21 of 700 seeds) | each request names the source's own writes, and an inquiry asks for all at once |
 | 3,000 clients that asked for a 1 MB record and never read it filled the heap and ended the replica. Closing the oldest of 256 did not help: the closed ones' threads queued behind new ones, still holding their records. | A script that abused one real replica | Large answers take one of 64 turns before they read (`Turn`); `HttpServiceTest` |
 | At the bound on connections, accepting resumed only when one closed, not when they fell idle, so a newcomer could wait 15 minutes. | Rereading the code | `HttpService.makeRoom` looks again every 50 ms; `HttpServiceTest` |
 | A client that closed its sending side after a large body lost its answer, one time in three: with reading paused, Netty's epoll transport drops such a socket from its set, and then fails to add it back. | `HttpServiceTest` failing now and then, repeated 500 times | Clients are served by the JDK's selector; 0 failures in 620 |

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -16,19 +15,13 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.log.LogLimits;
-import tideline.record.Merged;
 import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.Settings;
-import tideline.sync.State;
 import tideline.sync.Tuning;
 
 /** A simulated world, all of it decided by one seed: machines, the network between them, clients, and the ledger. */
 final class Fleet {
-    /** Promise 4. */
-    private static final Duration CONVERGENCE = Duration.ofSeconds(60);
-
-    private static final Duration SETTLING = Duration.ofSeconds(12);
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     private final RandomGenerator random;
@@ -139,48 +132,17 @@ final class Fleet {
     /** Ends all faults, and requires convergence. */
     void converge() {
         endFaults();
-        requireConvergence();
-    }
-
-    /**
-     * Within a minute, every replica must show every write that any surviving disk holds, with the same records, and
-     * know that it is current.
-     */
-    void requireConvergence() {
-        long deadline = nowMillis() + CONVERGENCE.toMillis();
-        for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
-            Violation.unless(nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), this);
-            runFor(Duration.ofMillis(250));
-        }
-        WriteSet all = survivingWrites();
-        List<Merged> expected = Contents.visible(ledger.fold(all));
-        for (Machine machine : machines) {
-            List<Merged> records =
-                    Contents.visible(machine.process().store().shown().records());
-            Violation.unless(records.equals(expected), "%s holds %s, not %s", machine, records, expected);
-        }
-        clients.requireNoneRefused(all);
+        convergence().require();
     }
 
     /** As {@link #converge}, for a run in which no disk took the only copy of a write with it. */
     void convergeWithNothingLost() {
         converge();
-        ledger.requireWithin(clients.saved(), survivingWrites(), "acknowledged writes are lost");
+        convergence().requireNothingLost();
     }
 
-    /** A fleet that has converged must fall quiet: a loop of requests or redials would otherwise go unnoticed. */
-    void requireRest() {
-        runFor(SETTLING);
-        long verdictsBefore = tally.verdicts();
-        runFor(Duration.ofSeconds(3));
-        Violation.unless(tally.verdicts() == verdictsBefore, "verdicts are still being given at rest:%n%s", this);
-        unsettled().ifPresent(problem -> {
-            throw new Violation("at rest, %s:%n%s".formatted(problem, this));
-        });
-    }
-
-    boolean allSayCurrent() {
-        return machines.stream().allMatch(machine -> machine.isUp() && machine.state() == State.CURRENT);
+    Convergence convergence() {
+        return new Convergence(this);
     }
 
     Machine at(String address) {
@@ -233,25 +195,5 @@ final class Fleet {
         Machine machine = new Machine(this, network.nextNumber(), settings, limits);
         machines.add(machine);
         return machine;
-    }
-
-    /** What is still amiss, if anything. */
-    private Optional<String> unsettled() {
-        WriteSet all = survivingWrites();
-        if (!machines.stream()
-                .allMatch(machine -> machine.isUp() && machine.shown().equals(all))) {
-            return Optional.of("replicas differ");
-        }
-        if (!allSayCurrent()) {
-            return Optional.of("not all say current");
-        }
-        if (!machines.stream().allMatch(machine -> machine.status().unsentWrites() == 0)) {
-            return Optional.of("some writes are said to be unsent");
-        }
-        return clients.allAnswered() ? Optional.empty() : Optional.of("a write has no answer");
-    }
-
-    private WriteSet survivingWrites() {
-        return WriteSet.union(machines.stream().map(Machine::held).toList());
     }
 }

@@ -19,17 +19,6 @@ import tideline.sync.host.Lane;
 
 /** A computer with a disk and a wall clock, on which one replica's processes live and die. */
 final class Machine implements VirtualLoop.Hardware {
-    /** @param held all that the disk is known to hold durably, and so must still hold at the next start */
-    record Image(MemoryDisk disk, Contents store, WriteSet held, boolean neverRestored) {
-        static Image blank() {
-            return new Image(new MemoryDisk(), Contents.EMPTY, WriteSet.EMPTY, true);
-        }
-
-        Image copy() {
-            return new Image(disk.copy(), store, held, neverRestored);
-        }
-    }
-
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final int LONGEST_RESTART_MILLIS = 3000;
 
@@ -40,7 +29,7 @@ final class Machine implements VirtualLoop.Hardware {
     private final LogLimits limits;
     private final List<Socket> sockets = new ArrayList<>();
     private final int[] slowestMillis = new int[Lane.values().length];
-    private Image image = Image.blank();
+    private DiskImage image = DiskImage.blank();
     private @Nullable ReplicaProcess process;
     private long wallSkewMillis;
     private boolean syncMayFail;
@@ -93,12 +82,12 @@ final class Machine implements VirtualLoop.Hardware {
         image.disk().failNextSync();
     }
 
-    Image backUp() {
+    DiskImage backUp() {
         return current().copy();
     }
 
     /** Stops the replica, and swaps its disk for another. */
-    void restore(Image backup) {
+    void restore(DiskImage backup) {
         cutPower();
         image = backup.copy();
     }
@@ -241,7 +230,7 @@ final class Machine implements VirtualLoop.Hardware {
         return settings.name();
     }
 
-    private Image current() {
+    private DiskImage current() {
         return process == null ? image : process.image();
     }
 

@@ -80,7 +80,7 @@ final class Nemesis {
             case CUT_POWER_MID_WRITE -> restartAfter(victim, () -> victim.cutPowerAfter(random.nextInt(30)));
             case FAIL_SYNC -> restartAfter(victim, victim::failNextSync);
             case FILL_DISK -> fillDisk(victim);
-            case WIPE_DISK -> restartAfter(victim, () -> victim.restore(Machine.Image.blank()));
+            case WIPE_DISK -> restartAfter(victim, () -> victim.restore(DiskImage.blank()));
             case RESTORE_DISK -> backUp(victim);
             case CLONE_DISK -> cloneDisk(victim);
             case JUMP_WALL_CLOCK -> jumpWallClock(victim);
@@ -132,7 +132,7 @@ final class Nemesis {
 
     /** The backup is taken now, and goes back in when the fault ends. */
     private Runnable backUp(Machine victim) {
-        Machine.Image backup = victim.backUp();
+        DiskImage backup = victim.backUp();
         return () -> {
             victim.restore(backup);
             victim.start();

@@ -61,7 +61,7 @@ final class RandomRun {
         } else {
             fleet.convergeWithNothingLost();
         }
-        fleet.requireRest();
+        fleet.convergence().requireRest();
         fleet.ledger().countForks(fleet.tally());
     }
 
@@ -123,8 +123,8 @@ final class RandomRun {
      */
     private void recoverUnderLoad() {
         fleet.endFaults();
-        load(fleet.nowMillis() + 60_000, fleet::allSayCurrent);
-        Violation.unless(fleet.allSayCurrent(), "no recovery within a minute under load:%n%s", fleet);
+        load(fleet.nowMillis() + 60_000, fleet.convergence()::allSayCurrent);
+        Violation.unless(fleet.convergence().allSayCurrent(), "no recovery within a minute under load:%n%s", fleet);
     }
 
     private void load(long untilMillis, BooleanSupplier enough) {

@@ -19,7 +19,7 @@ final class ReplicaProcess {
 
     private final Fleet fleet;
     private final Machine machine;
-    private final Machine.Image atStart;
+    private final DiskImage atStart;
     private final Lineage lineage = new Lineage();
     private final VirtualLoop loop;
     private final MemoryStore store;
@@ -29,7 +29,7 @@ final class ReplicaProcess {
     private @Nullable Replica replica;
     private boolean ended;
 
-    ReplicaProcess(Fleet fleet, Machine machine, Machine.Image atStart) {
+    ReplicaProcess(Fleet fleet, Machine machine, DiskImage atStart) {
         this.fleet = fleet;
         this.machine = machine;
         this.atStart = atStart;
@@ -58,10 +58,10 @@ final class ReplicaProcess {
     }
 
     /** What would be on the disk if the process died now. */
-    Machine.Image image() {
+    DiskImage image() {
         // RocksDB also flushes when it sees fit.
         Contents flushed = fleet.random().nextInt(4) == 0 ? store.shown() : store.onDisk();
-        return new Machine.Image(atStart.disk(), flushed, held(), stateAudit.neverRestored());
+        return new DiskImage(atStart.disk(), flushed, held(), stateAudit.neverRestored());
     }
 
     void end() {

@@ -24,7 +24,7 @@ final class Seeds {
 
     private Seeds() {}
 
-    /** Starts no more seeds once {@code mostFailures} have failed. */
+    /** Prints each failure as it happens, and starts no more seeds once {@code mostFailures} have failed. */
     static Seeds run(long first, long count, int threads, int mostFailures, LongConsumer progress) {
         Seeds seeds = new Seeds();
         AtomicLong started = new AtomicLong();
@@ -80,6 +80,7 @@ final class Seeds {
     }
 
     private synchronized void failed(Failure failure) {
+        System.err.println(failure);
         failures.add(failure);
     }
 }

@@ -60,7 +60,6 @@ public final class SimulateCommand implements Callable<Integer> {
         System.err.printf("seeds %d to %d%n", firstSeed, firstSeed + count - 1);
         long startedNanos = System.nanoTime();
         Seeds seeds = Seeds.run(firstSeed, count, threads, mostFailures, this::showProgress);
-        seeds.failures().forEach(System.err::println);
         System.out.println(summary(seeds, (System.nanoTime() - startedNanos) / 1_000_000_000));
         boolean toothless = count >= ENOUGH_SEEDS_TO_REACH_ALL
                 && !seeds.tally().neverReached().isEmpty();

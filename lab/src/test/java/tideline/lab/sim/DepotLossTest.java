@@ -111,7 +111,7 @@ class DepotLossTest extends Script {
         fleet.runFor(ofSeconds(40));
 
         keepWriting();
-        fleet.requireConvergence();
+        fleet.convergence().require();
         assertEquals(0, snapshotsInstalled());
     }
 

@@ -32,7 +32,7 @@ class IdentityTest extends Script {
     /** Active Directory's USN rollback, and Riak 679: a restored disk used its counters again. */
     @RepeatedTest(SEEDS)
     void aRestoredDiskThatWritesPastItsOldTickKeepsBothHistories() {
-        Machine.Image backup = train.backUp();
+        DiskImage backup = train.backUp();
         save(train, 10);
         fleet.converge();
 
@@ -59,7 +59,7 @@ class IdentityTest extends Script {
         fleet.runFor(ofSeconds(20));
 
         finish();
-        fleet.requireRest();
+        fleet.convergence().requireRest();
     }
 
     /** Kafka's KIP-101 and KIP-279: after two quick failures, equal offsets named different records. */
@@ -143,7 +143,7 @@ class IdentityTest extends Script {
     @RepeatedTest(SEEDS)
     void aWipedLoneDepotThatHasTakenWritesIsStillLetBackIntoItsFleet() {
         fleet.network().isolate(train);
-        depot.restore(Machine.Image.blank());
+        depot.restore(DiskImage.blank());
         depot.start();
         save(depot, 3);
 
@@ -158,7 +158,7 @@ class IdentityTest extends Script {
         fleet.converge();
         Runnable trainReturns = fleet.network().isolate(train);
         Runnable branchReturns = fleet.network().isolate(branch);
-        depot.restore(Machine.Image.blank());
+        depot.restore(DiskImage.blank());
         depot.start();
         Machine newcomer = fleet.addTrain("train-2", "depot-1", "depot-2");
         fleet.runUntil(newcomer::isUp);
@@ -179,13 +179,13 @@ class IdentityTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aNamesakeOfTheTrainsDepotIsRefusedIfItRanWhileTheRealOneDid() {
-        Machine.Image ours = depot.backUp();
+        DiskImage ours = depot.backUp();
         Runnable trainReturns = fleet.network().isolate(train);
-        depot.restore(Machine.Image.blank());
+        depot.restore(DiskImage.blank());
         depot.start();
         save(depot, 3);
         fleet.runFor(ofSeconds(2));
-        Machine.Image namesake = depot.backUp();
+        DiskImage namesake = depot.backUp();
         depot.restore(ours);
         depot.start();
         trainReturns.run();

@@ -101,7 +101,7 @@ class StatesTest extends Script {
         Machine depot = fleet.addDepot("depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
-        Machine.Image backup = train.backUp();
+        DiskImage backup = train.backUp();
         save(train, 100);
         fleet.converge();
 
@@ -191,7 +191,7 @@ class StatesTest extends Script {
     }
 
     private void wipe(Machine machine) {
-        machine.restore(Machine.Image.blank());
+        machine.restore(DiskImage.blank());
         machine.start();
     }
 }
