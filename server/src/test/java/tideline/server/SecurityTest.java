@@ -3,6 +3,7 @@ package tideline.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
 import tideline.server.certs.Authority;
+import tideline.server.certs.Credentials;
+import tideline.server.net.SocketNetwork;
+import tideline.server.net.ThreadedLoop;
 import tideline.sync.Role;
+import tideline.sync.host.Connection;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Membership;
+import tideline.sync.wire.Message;
 
 class SecurityTest {
     private static final String RECORD = "/v1/records/c/1";
@@ -56,6 +65,39 @@ class SecurityTest {
             try (var plain = TestServer.train(dir, "train-3", depot.listenAddress())) {
                 assertKeptOut(plain, depot);
             }
+        }
+    }
+
+    @Test
+    void aCertificateIsGoodForItsOwnNameOnly() throws Exception {
+        var credentials = new Credentials(issue(fleet, "train-1"), "train-1");
+        var hello = new Message.Hello("train-2", Role.TRAIN, 1, new Membership(0, Membership.Rank.values()[0], false));
+        var codec = new Codec();
+        var refusal = new CompletableFuture<String>();
+        var loop = new ThreadedLoop(refusal::completeExceptionally);
+        var listener = new Connection.Listener() {
+            @Override
+            public void onBytes(int count) {}
+
+            @Override
+            public void onFrame(byte[] frame) {
+                if (codec.decode(frame) instanceof Message.Refusal(var reason)) {
+                    refusal.complete(reason);
+                }
+            }
+
+            @Override
+            public void onWritable() {}
+
+            @Override
+            public void onClosed(String reason) {
+                refusal.complete(reason);
+            }
+        };
+        try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
+                var network = new SocketNetwork(loop, () -> credentials, true)) {
+            loop.execute(() -> network.dial(depot.listenAddress(), listener).send(codec.encode(hello)));
+            assertTrue(refusal.get().contains("certificate"), refusal.get());
         }
     }
 
