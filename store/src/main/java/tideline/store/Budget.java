@@ -17,6 +17,11 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
                 Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 5, 8 * MIB, 768 * MIB), 4 << 20);
     }
 
+    /** Each needs some tens of megabytes to fold a large block, so a small heap gets few however many cores there are. */
+    int foldThreads() {
+        return Math.clamp(backlogBytes / (14 * MIB), 1, Workers.CORES);
+    }
+
     /** Each needs some tens of megabytes, and a quarter of the cores are left for catch-ups and compaction. */
     int snapshotThreads() {
         return Math.clamp(backlogBytes / (20 * MIB), 1, Math.max(1, Workers.CORES * 3 / 4));

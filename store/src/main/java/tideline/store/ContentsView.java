@@ -16,6 +16,7 @@ import tideline.store.HotRecords.Known;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.Edition;
 import tideline.store.run.Cursor;
+import tideline.store.run.Joined;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 import tideline.store.run.MergedCursor;
@@ -92,10 +93,10 @@ final class ContentsView implements RowSource {
         requireOpen();
         byte[] rowKey = Keys.of(key);
         Known start = hot.startFor(key, contents);
-        ByteWriter newer = new ByteWriter(256);
+        Joined newer = new Joined();
         Run.appendStates(contents.runsAfter(start == null ? 0 : start.step()), rowKey, newer);
         byte[] older = start == null ? disk.get(rowKey) : start.state().bytes();
-        return hot.offer(key, new RecordState(join(older, newer)), contents.step(), start);
+        return hot.offer(key, new RecordState(join(older, newer.entries())), contents.step(), start);
     }
 
     private static byte[] join(byte @Nullable [] older, ByteWriter newer) {

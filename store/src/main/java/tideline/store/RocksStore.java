@@ -29,7 +29,7 @@ public final class RocksStore implements Store {
 
     private final Lineage lineage;
     private final Budget budget;
-    private final Workers workers = new Workers("store", Workers.CORES);
+    private final Workers workers;
     private final BlockFolder blockFolder;
     private final HotRecords hot;
     private final Tiers tiers;
@@ -39,8 +39,9 @@ public final class RocksStore implements Store {
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
         this.budget = budget;
+        this.workers = new Workers("store", budget.foldThreads());
         this.hot = new HotRecords(budget.flushBytes() / 2);
-        this.blockFolder = new BlockFolder(workers, budget.backlogBytes());
+        this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
         this.flusher = new Flusher(tiers::flush);

@@ -138,9 +138,9 @@ final class Tiers implements AutoCloseable {
     }
 
     /** Rounded up to whole turns of the cores if that takes no more than halving the files, so that none stands idle. */
-    private static int filesFor(long bytes) {
+    private int filesFor(long bytes) {
         int files = (int) (1 + bytes / FILE_BYTES);
-        return 2 * files > Workers.CORES ? Math.ceilDiv(files, Workers.CORES) * Workers.CORES : files;
+        return 2 * files > workers.count() ? Math.ceilDiv(files, workers.count()) * workers.count() : files;
     }
 
     private void ingest(Staging staging, Applied label, BiFunction<Contents, Edition, Contents> change) {

@@ -17,6 +17,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
@@ -24,6 +25,10 @@ import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
+import tideline.store.run.Fold;
+import tideline.store.run.Joined;
+import tideline.store.run.Keys;
+import tideline.store.run.Run;
 
 class ContentionTest {
     private static final int WRITERS = 2_400;
@@ -80,6 +85,29 @@ class ContentionTest {
             depot.write(List.of(new Edit(Op.DELETE, Merge.KEEP, key("hot"), List.of(), List.of())), 0);
             train.installFrom(depot, train.store.applied());
             assertEquals(List.of(), TestReplica.export(train.store));
+        }
+    }
+
+    @Test
+    void aLargeRecordThatIsWrittenOverAndOverIsReducedOnTheWayAndKeepsItsOtherFields() {
+        try (TestReplica replica = new TestReplica("ann", root, TestReplica.SMALL_PAGES)) {
+            List<Field> last = List.of();
+            for (int round = 0; round < 25; round++) {
+                last = List.of(Field.of("large", (round + 1) + "0".repeat(1 << 20)), Field.of("round" + round, "1"));
+                replica.write(List.of(new Edit(Op.PATCH, Merge.LATEST, key("r"), last, List.of())), 0);
+            }
+            Joined joined = new Joined();
+            Run.appendStates(
+                    replica.log.stream()
+                            .map(write -> Fold.writes(List.of(write)))
+                            .toList(),
+                    Keys.of(key("r")),
+                    joined);
+            assertTrue(joined.entries().size() < 12 << 20);
+            Merged record = new RecordState(joined.entries().toBytes()).visible(key("r"));
+            assertTrue(record.body().size() == 26 && record.body().containsAll(last));
+            replica.store.flush();
+            assertTrue(List.of(record).equals(TestReplica.export(replica.store)));
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
-import tideline.record.merge.Entries;
 
 /** Walks several cursors as one, and merges the rows that share a key. A tournament tree picks the lowest key. */
 public final class MergedCursor extends Cursor {
@@ -19,8 +18,8 @@ public final class MergedCursor extends Cursor {
     /** The first words of each input's key, which decide nearly every match. All ones once it is exhausted. */
     private final long[] heads;
 
-    private final ByteWriter joined = new ByteWriter(256);
-    private final ByteWriter reduced = new ByteWriter(256);
+    private final ByteWriter row = new ByteWriter(256);
+    private final Joined joined = new Joined();
 
     public MergedCursor(List<Cursor> cursors) {
         inputs = new Cursor[Math.max(1, cursors.size())];
@@ -40,24 +39,25 @@ public final class MergedCursor extends Cursor {
             return false;
         }
         int keySize = lowest.keySize();
-        joined.clear();
-        joined.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
-        int firstRowSize = joined.size();
-        for (lowest = advance(lowest); lowest != null && hasJoinedKey(lowest, keySize); lowest = advance(lowest)) {
-            joined.raw(lowest.bytes(), lowest.stateFrom(), lowest.stateSize());
-        }
-        ByteWriter row = joined;
-        if (joined.size() > firstRowSize) {
-            reduced.clear();
-            row = reduced.raw(joined.buffer(), 0, keySize);
-            Entries.reduce(joined.buffer(), keySize, joined.size() - keySize, row);
+        row.clear();
+        row.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
+        lowest = advance(lowest);
+        if (lowest != null && hasSameKey(lowest, keySize)) {
+            joined.clear();
+            joined.add(row.buffer(), keySize, row.size() - keySize);
+            for (; lowest != null && hasSameKey(lowest, keySize); lowest = advance(lowest)) {
+                joined.add(lowest.bytes(), lowest.stateFrom(), lowest.stateSize());
+            }
+            byte[] key = Arrays.copyOf(row.buffer(), keySize);
+            row.clear();
+            joined.reduceTo(row.raw(key));
         }
         show(row.buffer(), 0, keySize, row.size());
         return true;
     }
 
-    private boolean hasJoinedKey(Cursor row, int keySize) {
-        return Arrays.equals(joined.buffer(), 0, keySize, row.bytes(), row.keyFrom(), row.stateFrom());
+    private boolean hasSameKey(Cursor other, int keySize) {
+        return Arrays.equals(row.buffer(), 0, keySize, other.bytes(), other.keyFrom(), other.stateFrom());
     }
 
     /** Steps the winning input, and returns the new winner. */

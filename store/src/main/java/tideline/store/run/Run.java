@@ -3,7 +3,6 @@ package tideline.store.run;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteWriter;
 
 /** Immutable rows with distinct keys, in order. Two arrays hold them all, so the collector has nothing to trace. */
 public final class Run {
@@ -61,7 +60,7 @@ public final class Run {
     }
 
     /** Appends the entries that the runs have for a key, if any. */
-    public static void appendStates(List<Run> runs, byte[] key, ByteWriter out) {
+    public static void appendStates(List<Run> runs, byte[] key, Joined out) {
         long hash = KeyFilter.hash(key, 0, key.length);
         for (Run run : runs) {
             if (run.mayHold(hash)) {
@@ -79,10 +78,10 @@ public final class Run {
         return known == null || known.mayHold(hash);
     }
 
-    private void appendState(byte[] key, ByteWriter out) {
+    private void appendState(byte[] key, Joined out) {
         int row = firstAtOrAfter(key);
         if (row < size() && compare(row, key) == 0) {
-            out.raw(bytes, bounds[2 * row + 1], bounds[2 * row + 2] - bounds[2 * row + 1]);
+            out.add(bytes, bounds[2 * row + 1], bounds[2 * row + 2] - bounds[2 * row + 1]);
         }
     }
 

@@ -65,6 +65,10 @@ public final class Workers implements AutoCloseable {
                 items.stream().map(item -> run(() -> task.accept(item))).toArray(CompletableFuture<?>[]::new)));
     }
 
+    public int count() {
+        return pool.getMaximumPoolSize();
+    }
+
     /** Whether a task may as well stop. */
     public boolean isClosing() {
         return pool.isShutdown();
