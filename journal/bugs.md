@@ -23,3 +23,8 @@
 | Status could say `offline` and show the link as up | the independent check | status applies the silence rule first |
 | Without TLS or `--fleet`, a fleet with a depot of a familiar name was merged, and a wiped root that a new train reached first was refused for ever | the independent check; the simulator too, for the second | a known depot is recognised by its disk's age, and a fleet remembers its former ids |
 | After a snapshot, `current` came a moment before the clock maps and `received.snapshots` moved | two scripted simulator cases, after an unrelated change shifted their timing | no target is crossed off until the install is complete |
+| A process hung at exit if a compaction was inside our merge operator | trying it before building on it | an exit handler that runs before RocksDB waits for its threads |
+| RocksDB rewrote every file ingested at the bottom level, and so all of a full snapshot | a crash test that found a file gone | `bottommost_file_compaction_delay` |
+| A garbled `CURRENT` file was an ordinary IO error, so the store was never rebuilt | `DamageTest` | a file that is not there counts as damage |
+| One batch that added 10,000 fields to a record held up all writes for 16 s | load tests with wide records | the origin indexes a record by field for the length of a batch |
+| A backlog of one large record written over and over was joined whole, for each read and flush | reading the store's bounds after another shortage of memory | entries are reduced as they are joined |
