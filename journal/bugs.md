@@ -28,3 +28,4 @@
 | A garbled `CURRENT` file was an ordinary IO error, so the store was never rebuilt | `DamageTest` | a file that is not there counts as damage |
 | One batch that added 10,000 fields to a record held up all writes for 16 s | load tests with wide records | the origin indexes a record by field for the length of a batch |
 | A backlog of one large record written over and over was joined whole, for each read and flush | reading the store's bounds after another shortage of memory | entries are reduced as they are joined |
+| A depot crashed if an empty peer linked up while it was installing a snapshot | the simulator, 1 of 4,000 seeds, minutes after the change that caused it | an empty map owes nothing |

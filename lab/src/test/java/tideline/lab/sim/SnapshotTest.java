@@ -1,5 +1,6 @@
 package tideline.lab.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -12,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
 import tideline.record.Op;
+import tideline.sync.host.Lane;
 import tideline.sync.wire.Message;
 
 class SnapshotTest extends Script {
@@ -135,6 +137,22 @@ class SnapshotTest extends Script {
         finish();
         assertEquals(8, snapshotsInstalled());
         assertEquals(1, offered.stream().distinct().count());
+    }
+
+    @RepeatedTest(SEEDS)
+    void anEmptyDepotMayLinkUpInTheMiddleOfAnInstall() {
+        List<Machine> depots = addDepots(2);
+        Machine installing = depots.get(1);
+        keepWriting(fleet.addTrain("train-1", "depot-1"));
+        fleet.runFor(ofSeconds(5));
+        keepInTunnel(BEYOND_RETENTION, installing);
+        runUntilReceived(installing, 1, Message.SnapshotSent.class::isInstance);
+        installing.slowDown(Lane.APPLY, 10_000);
+        fleet.runFor(ofMillis(200));
+
+        fleet.addDepot("depot-3", "depot-2");
+
+        finish();
     }
 
     private void returnTooLate() {

@@ -109,10 +109,15 @@ final class Targets {
     /** A write of an overdue map that is not yet readable, if there is one. */
     @Nullable
     Tag overdueWrite(long nowMillis) {
-        MapTarget target = maps.peek();
-        return target == null || mapsDueMillis() > nowMillis
-                ? null
-                : new Tag(target.map.clock(target.firstUnapplied), target.map.tick(target.firstUnapplied));
+        if (mapsDueMillis() > nowMillis) {
+            return null;
+        }
+        // Nothing is crossed off during an install, not even an empty map.
+        return maps.stream()
+                .filter(target -> target.firstUnapplied < target.map.size())
+                .map(target -> new Tag(target.map.clock(target.firstUnapplied), target.map.tick(target.firstUnapplied)))
+                .findFirst()
+                .orElse(null);
     }
 
     /** The peer's writes that have not even reached the log, if there are any. */
