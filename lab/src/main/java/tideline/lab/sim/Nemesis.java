@@ -51,12 +51,11 @@ final class Nemesis {
     }
 
     /**
-     * If every depot of an unnamed fleet forgets it, or one that lists no peers does, another fleet is founded. Once
-     * that has a train and data of its own, nothing tells it from a stranger.
+     * A depot that lists no peers founds a new fleet whenever it is wiped. If the fleet has no name, its members must
+     * then guess, and after several wipes, or with wrong wall clocks, they may take each other for strangers.
      */
     private boolean isLastWitness(Machine victim) {
-        return fleet.name() == null
-                && (victim.number() == 0 || victim.settings().peers().isEmpty());
+        return fleet.name() == null && victim.settings().peers().isEmpty();
     }
 
     private void strike(Machine victim, Machine other) {
