@@ -27,7 +27,7 @@ public sealed interface Event {
 
     record StateChanged(State state) implements Event {}
 
-    /** A peer holds writes of this replica's that it lacks. */
+    /** This replica's disk has lost some of its own writes, which a peer still has. */
     record OldDisk(String peer) implements Event {}
 
     /** @param repaired false if the log has to be cut at this position */

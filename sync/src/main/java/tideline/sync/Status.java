@@ -28,10 +28,10 @@ public record Status(
         List<Link> links,
         List<Absent> absent) {
 
-    /** Since the process started: deltas begun, snapshots installed, writes newly logged and already held. */
+    /** Totals for this process. A delta counts when it begins, and a snapshot once it is installed. */
     public record Received(long deltas, long snapshots, long writes, long duplicates, long bytes) {}
 
-    /** Since the process started. */
+    /** Totals for this process. */
     public record Sent(
             long deltas, long snapshots, long resumedSnapshots, long brokenLeases, long writes, long bytes) {}
 

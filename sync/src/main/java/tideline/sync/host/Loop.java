@@ -22,4 +22,13 @@ public interface Loop {
 
     /** Runs blocking or heavy work off the loop, and later hands its result to {@code then} on the loop. */
     <T> void offload(Lane lane, Supplier<T> work, Consumer<T> then);
+
+    /** For work that nothing waits for. */
+    default void offload(Lane lane, Runnable work) {
+        Supplier<Boolean> finishing = () -> {
+            work.run();
+            return true;
+        };
+        offload(lane, finishing, _ -> {});
+    }
 }

@@ -74,15 +74,15 @@ public final class Applier {
     }
 
     private void apply(List<Block> blocks) {
-        context.loop()
-                .offload(Lane.APPLY, () -> Room.suffices(() -> context.store().apply(blocks)), applied -> {
-                    if (applied) {
-                        applying.clear();
-                        context.changed();
-                    } else {
-                        context.loop().schedule(RETRY_MILLIS, () -> apply(blocks));
-                    }
-                });
+        Runnable work = () -> context.store().apply(blocks);
+        context.loop().offload(Lane.APPLY, () -> Room.suffices(work), applied -> {
+            if (applied) {
+                applying.clear();
+                context.changed();
+            } else {
+                context.loop().schedule(RETRY_MILLIS, () -> apply(blocks));
+            }
+        });
     }
 
     private static long count(Iterable<Logged> batches) {

@@ -7,7 +7,7 @@ import tideline.record.block.Block;
 /**
  * Verified blocks from a peer, on their way into the log.
  *
- *  @param backlog whether much more is on its way, so that applying can wait for a larger batch
+ * @param backlog whether much more is on its way, so that applying can wait for a larger batch
  */
 public record Delivery(Origin origin, List<Block> blocks, boolean backlog, Consumer<Outcome> done) {
     /** The stream that they came by. Its deliveries are logged in order, and none after one is rejected. */

@@ -80,10 +80,9 @@ final class Scribe {
         }
         if (!context.lineage().knows(clock)) {
             // Holding this clock will imply holding its parents, so they must be both logged and readable.
-            ClockMap parents = context.store()
-                    .applied()
-                    .writtenBy(context.name(), context.lineage())
-                    .meet(logged);
+            ClockMap readable = context.store().applied();
+            ClockMap parents =
+                    readable.writtenBy(context.name(), context.lineage()).meet(logged);
             context.lineage().add(new Clock(clock, context.name(), parents.heads()));
         }
         return context.store().prepare(edits, context.name(), new Tag(clock, lastTick + 1), wallMillis);

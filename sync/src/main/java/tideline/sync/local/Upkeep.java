@@ -2,8 +2,10 @@ package tideline.sync.local;
 
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.log.Log;
 import tideline.log.Read;
 import tideline.log.Retention;
+import tideline.record.DiskFullException;
 import tideline.sync.Event;
 import tideline.sync.host.Lane;
 
@@ -41,19 +43,16 @@ public final class Upkeep {
     public void tick(boolean diskIsFull) {
         long wallMillis = context.steadyWallMillis();
         long leasedFrom = leases.leasedFrom();
-        context.log()
-                .truncate(wallMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
+        Log log = context.log();
+        log.truncate(wallMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
         if (hasFellowDepots) {
-            long retentionAgoMillis = wallMillis - context.log().limits().retentionMillis();
-            context.log().truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
+            long retentionAgoMillis = wallMillis - log.limits().retentionMillis();
+            log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
         }
         if (!maintaining) {
             maintaining = true;
-            context.loop()
-                    .offload(
-                            Lane.COMMIT,
-                            () -> Room.suffices(() -> context.log().maintain(wallMillis)),
-                            _ -> maintaining = false);
+            Runnable maintain = () -> log.maintain(wallMillis);
+            context.loop().offload(Lane.COMMIT, () -> Room.suffices(maintain), _ -> maintaining = false);
         }
         work();
     }
@@ -112,14 +111,15 @@ public final class Upkeep {
         });
     }
 
+    /** Returns whether there may be more to repack. */
     private boolean flushAndRepack(boolean flush) {
-        boolean[] more = {false};
-        Room.suffices(() -> {
+        try {
             if (flush) {
                 context.store().flush();
             }
-            more[0] = context.log().repack();
-        });
-        return more[0];
+            return context.log().repack();
+        } catch (DiskFullException _) {
+            return false;
+        }
     }
 }

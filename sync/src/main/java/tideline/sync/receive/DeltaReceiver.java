@@ -81,11 +81,8 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         if (writes.blocks().isEmpty()) {
             onChecked(arrival, new Sound(List.of()));
         } else {
-            context.loop()
-                    .offload(
-                            writes.backlog() ? Lane.BULK : Lane.LIVE,
-                            () -> check(writes.blocks()),
-                            checked -> onChecked(arrival, checked));
+            Lane lane = writes.backlog() ? Lane.BULK : Lane.LIVE;
+            context.loop().offload(lane, () -> check(writes.blocks()), checked -> onChecked(arrival, checked));
         }
     }
 
@@ -148,8 +145,8 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
             switch (next) {
                 case Sound(var blocks) -> {
                     blocks.forEach(block -> link.sent(block.spans()));
-                    sink.committer()
-                            .deliver(new Delivery(this, blocks, first.backlog, outcome -> onLogged(first, outcome)));
+                    var delivery = new Delivery(this, blocks, first.backlog, outcome -> onLogged(first, outcome));
+                    sink.committer().deliver(delivery);
                 }
                 case Unsound(var problem) -> peer.drop(problem);
             }

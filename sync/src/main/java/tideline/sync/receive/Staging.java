@@ -78,7 +78,7 @@ final class Staging {
     }
 
     void discard() {
-        enqueue(new Step(Lane.BULK, _ -> {}, _ -> context.loop().offload(Lane.UPKEEP, this::closeInstaller, _ -> {})));
+        enqueue(new Step(Lane.BULK, _ -> {}, _ -> context.loop().offload(Lane.UPKEEP, this::closeInstaller)));
     }
 
     private void enqueue(Step step) {
@@ -117,10 +117,9 @@ final class Staging {
         }
     }
 
-    private boolean closeInstaller() {
+    private void closeInstaller() {
         if (installer != null) {
             installer.close();
         }
-        return true;
     }
 }

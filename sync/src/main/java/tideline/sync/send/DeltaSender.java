@@ -3,6 +3,7 @@ package tideline.sync.send;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
@@ -170,31 +171,26 @@ final class DeltaSender implements Transfer {
 
     private void read(long end, boolean backlog) {
         reading = true;
-        long from = position;
-        Read.Found beat = followsFeed ? source.feed().beatFrom(from) : null;
+        Supplier<Read> stretch = stretchUpTo(end);
         boolean allowsEcho =
                 followsFeed && source.feed().followers() > context.tuning().exactStreams();
         Packer packer = new Packer(context.lineage(), peer.name(), allowsEcho);
-        context.loop()
-                .offload(
-                        backlog ? Lane.BULK : Lane.LIVE,
-                        () -> pack(
-                                beat != null
-                                        ? beat
-                                        : context.log()
-                                                .read(
-                                                        from,
-                                                        end,
-                                                        held,
-                                                        context.tuning().readBytes()),
-                                packer),
-                        batch -> {
-                            reading = false;
-                            if (!closed) {
-                                applyCredits();
-                                onRead(batch, end);
-                            }
-                        });
+        context.loop().offload(backlog ? Lane.BULK : Lane.LIVE, () -> pack(stretch.get(), packer), batch -> {
+            reading = false;
+            if (!closed) {
+                applyCredits();
+                onRead(batch, end);
+            }
+        });
+    }
+
+    /** The feed's beat if one starts here, and otherwise a read of the log, for a lane to run. */
+    private Supplier<Read> stretchUpTo(long end) {
+        if (followsFeed && source.feed().beatFrom(position) instanceof Read.Found beat) {
+            return () -> beat;
+        }
+        long from = position;
+        return () -> context.log().read(from, end, held, context.tuning().readBytes());
     }
 
     private Batch pack(Read read, Packer packer) {

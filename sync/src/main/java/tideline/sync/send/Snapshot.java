@@ -125,15 +125,12 @@ final class Snapshot {
     }
 
     void delete() {
-        context.loop()
-                .offload(
-                        Lane.UPKEEP,
-                        () -> {
-                            file.close();
-                            context.storage().disk().delete(fileName(id));
-                            return id;
-                        },
-                        _ -> {});
+        context.loop().offload(Lane.UPKEEP, this::deleteFile);
+    }
+
+    private void deleteFile() {
+        file.close();
+        context.storage().disk().delete(fileName(id));
     }
 
     private record Step(Phase phase, int chunkBytes) {}

@@ -12,8 +12,8 @@ import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Peer;
 
 /**
- * Sends one peer a snapshot. Meanwhile its lease holds the log from the snapshot's map onward, so that however slow the
- * link, a delta can finish the job.
+ * Sends one peer a snapshot. What is logged after the snapshot stays leased meanwhile, so that however slow the link,
+ * a delta can finish the job.
  */
 final class SnapshotSender implements Transfer {
     private final Source source;
