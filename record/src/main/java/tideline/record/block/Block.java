@@ -4,10 +4,10 @@ import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
+import tideline.clock.Checksums;
 import tideline.clock.MalformedException;
 import tideline.clock.Spans;
 import tideline.record.Write;
@@ -50,7 +50,7 @@ public final class Block {
         int end = bytes.length - Integer.BYTES;
         MalformedException.unless(end > 0 && bytes.length <= MAX_BYTES, "block is too short or too long");
         int expected = new ByteReader(bytes, end, Integer.BYTES).fixedInt();
-        MalformedException.unless(checksum(bytes, end) == expected, "block fails its checksum");
+        MalformedException.unless(Checksums.of(bytes, 0, end) == expected, "block fails its checksum");
         try (Unpacker unpacker = new Unpacker(bytes, 0, end)) {
             return new Block(bytes, Header.readFrom(unpacker), unpacker.in.position());
         }
@@ -65,7 +65,7 @@ public final class Block {
             header.writeTo(packer);
             int bodyOffset = out.size();
             Body.write(batch, packer);
-            out.fixedInt(checksum(out.buffer(), out.size()));
+            out.fixedInt(Checksums.of(out.buffer(), 0, out.size()));
             MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
             return new Block(out.toBytes(), header, bodyOffset);
         }
@@ -142,11 +142,5 @@ public final class Block {
             MalformedException.unless(batch.rawBytes() == rawBytes(), "size does not match the header");
             return batch;
         }
-    }
-
-    private static int checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
     }
 }

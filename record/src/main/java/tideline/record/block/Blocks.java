@@ -17,6 +17,10 @@ import tideline.record.Write;
 public final class Blocks {
     private Blocks() {}
 
+    public static long writeCount(List<Block> blocks) {
+        return blocks.stream().mapToLong(Block::writeCount).sum();
+    }
+
     /**
      * Packs writes into as few blocks as hold them.
      *
@@ -44,7 +48,7 @@ public final class Blocks {
 
     /** Makes a few large blocks from many small consecutive ones, which were encoded here or have been verified. */
     public static List<Block> join(List<Block> blocks) {
-        return repack(blocks, blocks.stream().mapToLong(Block::writeCount).sum(), _ -> 0);
+        return repack(blocks, writeCount(blocks), _ -> 0);
     }
 
     /** As {@link #join}, leaving out the writes that are held. */

@@ -15,6 +15,7 @@ import tideline.log.Extent;
 import tideline.log.Read;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.server.api.Changes.Cursor;
 import tideline.server.http.Request;
 import tideline.sync.Storage;
@@ -88,7 +89,7 @@ final class Feed {
 
     /** The blocks end at {@code next}. The first may start before the cursor. */
     private Cursor send(List<Block> blocks, Cursor from, long next) throws IOException {
-        long position = next - blocks.stream().mapToLong(Block::writeCount).sum();
+        long position = next - Blocks.writeCount(blocks);
         for (Block block : blocks) {
             awaitReadable(held -> held.covers(block.spans()));
             if (block.rawBytes() > LARGE_BLOCK_RAW_BYTES) {

@@ -1,8 +1,8 @@
 package tideline.store.snapshot;
 
-import java.util.zip.CRC32C;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
+import tideline.clock.Checksums;
 import tideline.clock.MalformedException;
 
 /**
@@ -30,7 +30,8 @@ record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
         int end = bytes.length - Integer.BYTES;
         MalformedException.unless(end > 0, "chunk is too short");
         MalformedException.unless(
-                new ByteReader(bytes, end, Integer.BYTES).fixedInt() == checksum(bytes, end), "bad chunk checksum");
+                new ByteReader(bytes, end, Integer.BYTES).fixedInt() == Checksums.of(bytes, 0, end),
+                "bad chunk checksum");
         ByteReader in = new ByteReader(bytes, 0, end);
         MalformedException.unless(in.oneByte() == FORMAT, "unknown snapshot format");
         Kind kind = Kind.values()[(int) in.upTo(Kind.END.ordinal())];
@@ -44,12 +45,6 @@ record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
                 .fixedLong(snapshot)
                 .varLong(number)
                 .raw(payload);
-        return out.fixedInt(checksum(out.buffer(), out.size())).toBytes();
-    }
-
-    private static int checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
+        return out.fixedInt(Checksums.of(out.buffer(), 0, out.size())).toBytes();
     }
 }

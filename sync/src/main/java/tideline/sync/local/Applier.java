@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.sync.host.Lane;
 
 /**
@@ -88,7 +89,7 @@ public final class Applier {
     private static long count(Iterable<Logged> batches) {
         long writes = 0;
         for (Logged logged : batches) {
-            writes += logged.blocks().stream().mapToLong(Block::writeCount).sum();
+            writes += Blocks.writeCount(logged.blocks());
         }
         return writes;
     }

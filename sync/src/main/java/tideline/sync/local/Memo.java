@@ -1,10 +1,10 @@
 package tideline.sync.local;
 
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
+import tideline.clock.Checksums;
 import tideline.clock.ClockMap;
 import tideline.clock.MalformedException;
 import tideline.log.Disk;
@@ -42,7 +42,8 @@ public record Memo(
     public static @Nullable Memo parse(byte[] bytes) {
         try {
             ByteReader in = new ByteReader(bytes);
-            MalformedException.unless(in.fixedInt() == checksum(bytes, Integer.BYTES), "bad checksum");
+            MalformedException.unless(
+                    in.fixedInt() == Checksums.of(bytes, Integer.BYTES, bytes.length), "bad checksum");
             MalformedException.unless(in.varLong() == VERSION, "unknown version");
             return new Memo(
                     in.bool(),
@@ -69,13 +70,7 @@ public record Memo(
         confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
         byte[] body = out.toBytes();
-        disk.replace(
-                FILE, new ByteWriter().fixedInt(checksum(body, 0)).raw(body).toBytes());
-    }
-
-    private static int checksum(byte[] bytes, int from) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, from, bytes.length - from);
-        return (int) crc.getValue();
+        int checksum = Checksums.of(body, 0, body.length);
+        disk.replace(FILE, new ByteWriter().fixedInt(checksum).raw(body).toBytes());
     }
 }

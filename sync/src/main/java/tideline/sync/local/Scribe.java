@@ -51,8 +51,9 @@ final class Scribe {
                 MalformedException.unless(!rejected.contains(delivery.origin()), "follows a rejected block");
                 List<Block> fresh = fit(delivery.blocks());
                 blocks.addAll(fresh);
-                logEnd += count(fresh);
-                outcomes.add(new Delivery.Logged(fresh, count(delivery.blocks()) - count(fresh), logEnd));
+                long freshWrites = Blocks.writeCount(fresh);
+                logEnd += freshWrites;
+                outcomes.add(new Delivery.Logged(fresh, Blocks.writeCount(delivery.blocks()) - freshWrites, logEnd));
             } catch (MalformedException e) {
                 rejected.add(delivery.origin());
                 outcomes.add(new Delivery.Rejected("bad block: " + e.getMessage()));
@@ -80,9 +81,8 @@ final class Scribe {
         }
         if (!context.lineage().knows(clock)) {
             // Holding this clock will imply holding its parents, so they must be both logged and readable.
-            ClockMap readable = context.store().applied();
-            ClockMap parents =
-                    readable.writtenBy(context.name(), context.lineage()).meet(logged);
+            ClockMap own = context.store().applied().writtenBy(context.name(), context.lineage());
+            ClockMap parents = own.meet(logged);
             context.lineage().add(new Clock(clock, context.name(), parents.heads()));
         }
         return context.store().prepare(edits, context.name(), new Tag(clock, lastTick + 1), wallMillis);
@@ -111,9 +111,5 @@ final class Scribe {
     private void forgetAllBut(List<Block> appending) {
         logged = context.coverage(context.newest());
         appending.forEach(block -> logged.add(block.spans()));
-    }
-
-    private static long count(List<Block> blocks) {
-        return blocks.stream().mapToLong(Block::writeCount).sum();
     }
 }

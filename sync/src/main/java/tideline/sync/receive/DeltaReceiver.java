@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.sync.Event;
 import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
@@ -172,7 +173,7 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
 
     private void count(List<Block> fresh, long duplicates) {
         Counters counters = sink.counters();
-        long writes = fresh.stream().mapToLong(Block::writeCount).sum();
+        long writes = Blocks.writeCount(fresh);
         loggedWrites += writes;
         counters.writesReceived += writes;
         counters.duplicates += duplicates;

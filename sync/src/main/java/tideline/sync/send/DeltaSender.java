@@ -9,6 +9,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.log.Read;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.host.Lane;
@@ -240,7 +241,7 @@ final class DeltaSender implements Transfer {
     }
 
     private void send(List<Block> blocks, ClockMap ownWrites) {
-        long writes = blocks.stream().mapToLong(Block::writeCount).sum();
+        long writes = Blocks.writeCount(blocks);
         List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
         boolean backlog =
                 context.log().extent().end() - position > context.tuning().liveWrites();
