@@ -31,7 +31,7 @@ public final class Batch {
     final int[] shapeIndexes;
     final Replacements replacements;
 
-    /** {@link Slice}s of the text: for each row its id, and then its values. */
+    /** {@link Slices} of the text: for each row its id, and then its values. */
     final long[] cells;
 
     /** For each row, and for the one after the last, where its cells begin. */
@@ -101,21 +101,21 @@ public final class Batch {
     }
 
     public int idOffset(int row) {
-        return Slice.offset(cells[firstCells[row]]);
+        return Slices.offset(cells[firstCells[row]]);
     }
 
     public int idLength(int row) {
-        return Slice.length(cells[firstCells[row]]);
+        return Slices.length(cells[firstCells[row]]);
     }
 
     /** Fields count from 0, in the order of the shape's names. */
     public int valueOffset(int row, int field) {
-        return Slice.offset(cells[firstCells[row] + 1 + field]);
+        return Slices.offset(cells[firstCells[row] + 1 + field]);
     }
 
     /** 0 where a patch removes the field, since no JSON is empty. */
     public int valueLength(int row, int field) {
-        return Slice.length(cells[firstCells[row] + 1 + field]);
+        return Slices.length(cells[firstCells[row] + 1 + field]);
     }
 
     public List<Replaced> replaced(int row) {
@@ -144,7 +144,7 @@ public final class Batch {
     }
 
     long rawBytes() {
-        long total = Slice.totalLength(cells) + replacements.rawBytes();
+        long total = Slices.totalLength(cells) + replacements.rawBytes();
         for (int shape : shapeIndexes) {
             total += rawBytesOfShape[shape];
         }
@@ -154,7 +154,7 @@ public final class Batch {
     long rawBytes(int row) {
         long total = rawBytesOfShape[shapeIndexes[row]];
         for (int cell = firstCells[row]; cell < firstCells[row + 1]; cell++) {
-            total += Slice.length(cells[cell]);
+            total += Slices.length(cells[cell]);
         }
         for (int i = replacements.firsts()[row]; i < replacements.firsts()[row + 1]; i++) {
             total += Replacements.rawBytes(replacements.entries()[i]);
@@ -168,7 +168,7 @@ public final class Batch {
             MalformedException.unless(Stamps.isLegal(stamps[row]), "illegal stamp");
             MalformedException.unless(isId(cells[firstCells[row]]), "illegal id");
             for (int cell = firstCells[row] + 1; cell < firstCells[row + 1]; cell++) {
-                boolean removal = Slice.length(cells[cell]) == 0;
+                boolean removal = Slices.length(cells[cell]) == 0;
                 MalformedException.unless(
                         removal ? shape(row).op() == Op.PATCH : isValue(cells[cell]), "illegal value");
             }
@@ -180,14 +180,14 @@ public final class Batch {
     }
 
     private boolean isId(long id) {
-        return Slice.length(id) > 0
-                && Slice.length(id) <= Key.MAX_ID_BYTES
-                && (Slice.isAscii(text, id) || Syntax.isUtf8(text, Slice.offset(id), Slice.length(id)));
+        return Slices.length(id) > 0
+                && Slices.length(id) <= Key.MAX_ID_BYTES
+                && (Slices.isAscii(text, id) || Syntax.isUtf8(text, Slices.offset(id), Slices.length(id)));
     }
 
     private boolean isValue(long value) {
-        int start = Slice.offset(value);
-        boolean plainNumber = text[start] != '0' && Digits.end(text, start, Slice.end(value)) == Slice.end(value);
-        return plainNumber || Syntax.isJson(text, start, Slice.length(value));
+        int start = Slices.offset(value);
+        boolean plainNumber = text[start] != '0' && Digits.end(text, start, Slices.end(value)) == Slices.end(value);
+        return plainNumber || Syntax.isJson(text, start, Slices.length(value));
     }
 }

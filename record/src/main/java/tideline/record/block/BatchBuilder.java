@@ -53,7 +53,7 @@ final class BatchBuilder {
         shapeIndexes = new int[capacity];
         firstReplaced = new int[capacity + 1];
         cells = new Longs(5 * capacity);
-        text = new byte[48 * capacity + Slice.SLACK];
+        text = new byte[48 * capacity + Slices.SLACK];
     }
 
     /** False if there is no room. There always is for a first write. */
@@ -87,8 +87,8 @@ final class BatchBuilder {
         addRow(batch.clock(row), batch.tick(row), batch.stamp(row), shapeNumbers[shape] - 1, batch.replaced(row));
         for (int cell = batch.firstCells[row]; cell < batch.firstCells[row + 1]; cell++) {
             long slice = batch.cells[cell];
-            int at = claimCell(Slice.length(slice));
-            Slice.copy(batch.text(), slice, text, at);
+            int at = claimCell(Slices.length(slice));
+            Slices.copy(batch.text(), slice, text, at);
         }
         return true;
     }
@@ -146,10 +146,10 @@ final class BatchBuilder {
     }
 
     private int claimCell(int length) {
-        if (text.length - Slice.SLACK - textBytes < length) {
-            text = Arrays.copyOf(text, Math.max(2 * text.length, textBytes + length + Slice.SLACK));
+        if (text.length - Slices.SLACK - textBytes < length) {
+            text = Arrays.copyOf(text, Math.max(2 * text.length, textBytes + length + Slices.SLACK));
         }
-        cells.add(Slice.of(textBytes, length));
+        cells.add(Slices.of(textBytes, length));
         textBytes += length;
         return textBytes - length;
     }

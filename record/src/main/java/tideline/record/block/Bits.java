@@ -17,12 +17,12 @@ final class Bits {
     }
 
     static Bits empty(long count) {
-        return new Bits(new byte[bytesFor(count) + Slice.SLACK]);
+        return new Bits(new byte[bytesFor(count) + Slices.SLACK]);
     }
 
     static Bits readFrom(ByteReader in, byte[] source, long count) {
         int start = in.skip(bytesFor(count));
-        return new Bits(Arrays.copyOfRange(source, start, in.position() + Slice.SLACK));
+        return new Bits(Arrays.copyOfRange(source, start, in.position() + Slices.SLACK));
     }
 
     static int bytesFor(long count) {
@@ -38,14 +38,14 @@ final class Bits {
         int used = position & 63;
         pending |= value << used;
         if (used + width >= Long.SIZE) {
-            Slice.WORDS.set(bytes, position / Long.SIZE * Long.BYTES, pending);
+            Slices.WORDS.set(bytes, position / Long.SIZE * Long.BYTES, pending);
             pending = value >>> 1 >>> (63 - used);
         }
         position += width;
     }
 
     void writeTo(ByteWriter out) {
-        Slice.WORDS.set(bytes, position / Long.SIZE * Long.BYTES, pending);
+        Slices.WORDS.set(bytes, position / Long.SIZE * Long.BYTES, pending);
         out.raw(bytes, 0, bytesFor(position));
     }
 
@@ -55,7 +55,7 @@ final class Bits {
     }
 
     private long takeShort(int width) {
-        long word = (long) Slice.WORDS.get(bytes, position >>> 3) >>> (position & 7);
+        long word = (long) Slices.WORDS.get(bytes, position >>> 3) >>> (position & 7);
         position += width;
         return word & ((1L << width) - 1);
     }

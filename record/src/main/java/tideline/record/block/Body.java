@@ -20,7 +20,7 @@ final class Body {
         try (Packer columnPacker = new Packer(columns)) {
             writeColumns(batch, columnPacker, literals);
         }
-        packer.out.varLong(literals.size()).varLong(Slice.totalLength(batch.cells));
+        packer.out.varLong(literals.size()).varLong(Slices.totalLength(batch.cells));
         packer.bytes(literals.buffer(), literals.size());
         packer.out.raw(columns.buffer(), 0, columns.size());
     }
@@ -29,7 +29,7 @@ final class Body {
     static Batch read(Header header, Unpacker unpacker) {
         // A character of a name counts once in rawBytes, and may take three bytes.
         int literalBytes = (int) unpacker.in.upTo(Math.min(3L * header.rawBytes(), Block.MAX_BYTES));
-        byte[] text = new byte[literalBytes + (int) unpacker.in.upTo(header.rawBytes()) + Slice.SLACK];
+        byte[] text = new byte[literalBytes + (int) unpacker.in.upTo(header.rawBytes()) + Slices.SLACK];
         unpacker.bytes(text, literalBytes);
         ByteReader literals = new ByteReader(text, 0, literalBytes);
         Batch batch = readColumns(header, unpacker, text, literals);

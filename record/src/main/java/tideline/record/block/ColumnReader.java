@@ -14,7 +14,7 @@ public final class ColumnReader implements AutoCloseable {
     public ColumnReader(byte[] packed) {
         try (Unpacker head = new Unpacker(packed, 0, packed.length)) {
             int literalBytes = (int) head.in.upTo(Block.MAX_BYTES);
-            byte[] text = new byte[literalBytes + (int) head.in.upTo(Block.MAX_BYTES) + Slice.SLACK];
+            byte[] text = new byte[literalBytes + (int) head.in.upTo(Block.MAX_BYTES) + Slices.SLACK];
             head.bytes(text, literalBytes);
             unpacker = new Unpacker(packed, head.in.position(), packed.length);
             texts = new TextReader(text, new ByteReader(text, 0, literalBytes), Origins.unknown(0), unpacker);
@@ -22,11 +22,11 @@ public final class ColumnReader implements AutoCloseable {
     }
 
     public static int offset(long slice) {
-        return Slice.offset(slice);
+        return Slices.offset(slice);
     }
 
     public static int length(long slice) {
-        return Slice.length(slice);
+        return Slices.length(slice);
     }
 
     /** What the slices are stretches of. */

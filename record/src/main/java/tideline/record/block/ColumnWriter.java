@@ -6,7 +6,7 @@ import tideline.clock.ByteWriter;
 /** Lends a block's ways of packing columns to other tables of writes, such as the pages of a snapshot. */
 public final class ColumnWriter {
     /** How many spare bytes the text must have at its end. */
-    public static final int SLACK = Slice.SLACK;
+    public static final int SLACK = Slices.SLACK;
 
     private final byte[] text;
     private final Packer packer;
@@ -35,7 +35,7 @@ public final class ColumnWriter {
 
     /** Names a stretch of the text. */
     public static long slice(int offset, int length) {
-        return Slice.of(offset, length);
+        return Slices.of(offset, length);
     }
 
     /** For counts and other odds and ends between the columns. */
@@ -59,7 +59,7 @@ public final class ColumnWriter {
 
     /** @param rows the row that each slice comes from */
     public void texts(long[] slices, int[] rows) {
-        textBytes += Slice.totalLength(slices);
+        textBytes += Slices.totalLength(slices);
         texts.write(slices, rows);
     }
 }

@@ -26,7 +26,7 @@ final class Dictionary {
         int at = hash & mask;
         for (; slots[at] != 0; at = (at + 1) & mask) {
             int number = (int) slots[at] - 1;
-            if ((int) (slots[at] >>> 32) == hash && Slice.equal(text, entries.get(number), slice)) {
+            if ((int) (slots[at] >>> 32) == hash && Slices.equal(text, entries.get(number), slice)) {
                 return number;
             }
         }
@@ -51,9 +51,9 @@ final class Dictionary {
     }
 
     private int hash(long slice) {
-        long hash = SALT + Slice.length(slice);
-        for (int at = 0; at < Slice.length(slice); at += Long.BYTES) {
-            long mixed = hash ^ Slice.word(text, slice, at);
+        long hash = SALT + Slices.length(slice);
+        for (int at = 0; at < Slices.length(slice); at += Long.BYTES) {
+            long mixed = hash ^ Slices.word(text, slice, at);
             hash = Math.unsignedMultiplyHigh(mixed, 0x9E3779B97F4A7C15L) ^ (mixed * 0x9E3779B97F4A7C15L);
         }
         return (int) (hash ^ hash >>> 32);

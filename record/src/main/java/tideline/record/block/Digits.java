@@ -2,7 +2,7 @@ package tideline.record.block;
 
 /**
  * Decimal numbers to and from text, eight digits at a time in the lanes of one word. Most of a block's text is digits,
- * and a loop over them costs a mispredicted branch for each number. Arrays need {@link Slice#SLACK}.
+ * and a loop over them costs a mispredicted branch for each number. Arrays need {@link Slices#SLACK}.
  */
 final class Digits {
     static final int MAX_WIDTH = 18;
@@ -22,9 +22,9 @@ final class Digits {
     /** Where the digits that begin at {@code start} end, or else the limit. */
     static int end(byte[] text, int start, int limit) {
         for (int at = start; at < limit; at += Long.BYTES) {
-            long values = (long) Slice.WORDS.get(text, at) ^ ZEROS;
+            long values = (long) Slices.WORDS.get(text, at) ^ ZEROS;
             // A lane above 9 has, or gains, its top bit. A carry can only spoil lanes after the first such one.
-            long others = (values | (values + 0x7676_7676_7676_7676L)) & Slice.TOP_BITS;
+            long others = (values | (values + 0x7676_7676_7676_7676L)) & Slices.TOP_BITS;
             if (others != 0) {
                 return Math.min(limit, at + Long.numberOfTrailingZeros(others) / 8);
             }
@@ -35,9 +35,9 @@ final class Digits {
     /** The number that 1 to {@link #MAX_WIDTH} digits spell. */
     static long parse(byte[] text, int start, int width) {
         int head = (width - 1) % 8 + 1;
-        long number = parseEight(((long) Slice.WORDS.get(text, start) ^ ZEROS) << (8 * (8 - head)));
+        long number = parseEight(((long) Slices.WORDS.get(text, start) ^ ZEROS) << (8 * (8 - head)));
         for (int at = head; at < width; at += 8) {
-            number = 100_000_000 * number + parseEight((long) Slice.WORDS.get(text, start + at) ^ ZEROS);
+            number = 100_000_000 * number + parseEight((long) Slices.WORDS.get(text, start + at) ^ ZEROS);
         }
         return number;
     }
@@ -80,6 +80,6 @@ final class Digits {
         long pairs = hundreds | ((fours - 100 * hundreds) << 16);
         long tens = ((pairs * 103) >>> 10) & 0x000f_000f_000f_000fL;
         long digits = tens | ((pairs - 10 * tens) << 8);
-        Slice.WORDS.set(text, at, (digits | ZEROS) >>> (8 * (8 - width)));
+        Slices.WORDS.set(text, at, (digits | ZEROS) >>> (8 * (8 - width)));
     }
 }

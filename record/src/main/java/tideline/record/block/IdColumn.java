@@ -129,8 +129,8 @@ final class IdColumn {
     private byte[] tails() {
         byte[] tails = new byte[ids.length];
         for (int i = 0; i < ids.length; i++) {
-            int end = Slice.end(ids[i]);
-            int tens = Slice.length(ids[i]) > 1 ? text[end - 2] & 0xff : 0;
+            int end = Slices.end(ids[i]);
+            int tens = Slices.length(ids[i]) > 1 ? text[end - 2] & 0xff : 0;
             tails[i] = (byte) ((10 * tens + (text[end - 1] & 0xff)) % 100);
         }
         return tails;
@@ -140,23 +140,23 @@ final class IdColumn {
     private boolean follows(int i, int earlier, byte[] tails) {
         if (earlier < 0
                 || tails[i] != (tails[earlier] + 1) % 100
-                || Slice.length(ids[i]) != Slice.length(ids[earlier])) {
+                || Slices.length(ids[i]) != Slices.length(ids[earlier])) {
             return false;
         }
-        int id = Slice.offset(ids[i]);
-        int before = Slice.offset(ids[earlier]);
-        int last = Slice.length(ids[i]) - 1;
+        int id = Slices.offset(ids[i]);
+        int before = Slices.offset(ids[earlier]);
+        int last = Slices.length(ids[i]) - 1;
         for (; last > 0 && text[before + last] == '9'; last--) {
             if (text[id + last] != '0') {
                 return false;
             }
         }
         return text[id + last] == (byte) (text[before + last] + 1)
-                && Slice.equal(text, Slice.of(id, last), Slice.of(before, last));
+                && Slices.equal(text, Slices.of(id, last), Slices.of(before, last));
     }
 
     private long appendSuccessor(int earlier, TextReader out) {
-        MalformedException.unless(Slice.length(ids[earlier]) > 0, "empty id");
+        MalformedException.unless(Slices.length(ids[earlier]) > 0, "empty id");
         int start = out.end();
         out.append(ids[earlier]);
         int last = out.end() - 1;

@@ -119,9 +119,9 @@ public final class Syntax {
     private static int plainWords(byte[] text, int start, int end) {
         int at = start;
         for (; end - at >= Long.BYTES; at += Long.BYTES) {
-            long word = (long) Slice.WORDS.get(text, at);
-            long controlOrWide = ((word - ' ' * Slice.LOW_BITS) | word) & Slice.TOP_BITS;
-            if ((controlOrWide | Slice.matches(word, '"') | Slice.matches(word, '\\')) != 0) {
+            long word = (long) Slices.WORDS.get(text, at);
+            long controlOrWide = ((word - ' ' * Slices.LOW_BITS) | word) & Slices.TOP_BITS;
+            if ((controlOrWide | Slices.matches(word, '"') | Slices.matches(word, '\\')) != 0) {
                 break;
             }
         }

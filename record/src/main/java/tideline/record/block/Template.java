@@ -19,15 +19,15 @@ final class Template {
 
     Template(byte[] text, long slice) {
         Longs parts = new Longs(2);
-        int start = Slice.offset(slice);
-        for (int at = start; at < Slice.end(slice); at++) {
+        int start = Slices.offset(slice);
+        for (int at = start; at < Slices.end(slice); at++) {
             if (isMark(text[at])) {
-                parts.add(Slice.of(start, at - start));
+                parts.add(Slices.of(start, at - start));
                 start = at + 1;
                 MalformedException.unless(parts.size() <= MAX_HOLES, "too many holes");
             }
         }
-        parts.add(Slice.of(start, Slice.end(slice) - start));
+        parts.add(Slices.of(start, Slices.end(slice) - start));
         literals = parts.toArray();
     }
 
@@ -50,7 +50,7 @@ final class Template {
         int start = out.end();
         for (int hole = 0; hole < holes.length; hole++) {
             out.append(literals[hole]);
-            if (out.text[Slice.end(literals[hole])] == DECIMAL) {
+            if (out.text[Slices.end(literals[hole])] == DECIMAL) {
                 holes[hole].appendDecimal(member, out);
             } else {
                 holes[hole].appendHex(member, out);

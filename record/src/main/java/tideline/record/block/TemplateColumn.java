@@ -14,7 +14,7 @@ final class TemplateColumn {
 
     /** Writes nothing, and returns false, if the values have too little in common. */
     static boolean tryWrite(long[] values, int[] rows, TextWriter writer) {
-        long totalLength = Slice.totalLength(values);
+        long totalLength = Slices.totalLength(values);
         if (totalLength > (long) MAX_MEAN_LENGTH * values.length) {
             return false;
         }

@@ -32,11 +32,11 @@ final class TemplateCutter {
     private int keptEnd;
     private int cutEnd;
     private int lastNumber;
-    private long lastTemplate = Slice.of(0, -1);
+    private long lastTemplate = Slices.of(0, -1);
 
     TemplateCutter(byte[] text, int valueCount, int totalLength) {
         this.text = text;
-        this.templateText = new byte[totalLength + Slice.SLACK];
+        this.templateText = new byte[totalLength + Slices.SLACK];
         this.templates = new Dictionary(templateText, 4);
         this.numbers = new Longs(valueCount);
         this.widths = new ByteWriter(valueCount);
@@ -44,10 +44,10 @@ final class TemplateCutter {
 
     /** Returns the number of the value's template, or -1 if it is not text and has a byte that marks holes. */
     int cut(long value) {
-        int end = Slice.end(value);
+        int end = Slices.end(value);
         int holeLimit = numbers.size() + Template.MAX_HOLES;
         cutEnd = keptEnd;
-        for (int at = Slice.offset(value); at < end; ) {
+        for (int at = Slices.offset(value); at < end; ) {
             if (isUuid(at, end) && numbers.size() + UUID_GROUPS.length <= holeLimit) {
                 at = cutUuid(at);
             } else if (Syntax.isDigit(text[at]) && numbers.size() < holeLimit) {
@@ -58,11 +58,11 @@ final class TemplateCutter {
                 templateText[cutEnd++] = text[at++];
             }
         }
-        return numberOf(Slice.of(keptEnd, cutEnd - keptEnd));
+        return numberOf(Slices.of(keptEnd, cutEnd - keptEnd));
     }
 
     private int numberOf(long template) {
-        if (!Slice.equal(templateText, template, lastTemplate)) {
+        if (!Slices.equal(templateText, template, lastTemplate)) {
             int known = templates.size();
             lastNumber = templates.add(template);
             lastTemplate = templates.entry(lastNumber);

@@ -41,7 +41,7 @@ final class TextReader {
         long[] slices = unpacker.numbers(count);
         for (int i = 0; i < count; i++) {
             int length = Math.clamp(slices[i], -1, Integer.MAX_VALUE);
-            slices[i] = Slice.of(literals.skip(length), length);
+            slices[i] = Slices.of(literals.skip(length), length);
         }
         return slices;
     }
@@ -52,12 +52,12 @@ final class TextReader {
     }
 
     long sliceFrom(int start) {
-        return Slice.of(start, end - start);
+        return Slices.of(start, end - start);
     }
 
     void append(long slice) {
-        if (Slice.length(slice) > 0) {
-            Slice.copy(text, slice, text, claim(Slice.length(slice)));
+        if (Slices.length(slice) > 0) {
+            Slices.copy(text, slice, text, claim(Slices.length(slice)));
         }
     }
 
@@ -67,7 +67,7 @@ final class TextReader {
 
     /** Takes room at the end for the caller to fill, and returns its offset. */
     int claim(int length) {
-        MalformedException.unless(length <= text.length - Slice.SLACK - end, "more text than the block declares");
+        MalformedException.unless(length <= text.length - Slices.SLACK - end, "more text than the block declares");
         end += length;
         return end - length;
     }

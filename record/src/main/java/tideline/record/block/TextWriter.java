@@ -45,8 +45,8 @@ final class TextWriter {
     void plain(byte[] source, long[] slices) {
         long[] lengths = new long[slices.length];
         for (int i = 0; i < slices.length; i++) {
-            lengths[i] = Slice.length(slices[i]);
-            literals.raw(source, Slice.offset(slices[i]), Slice.length(slices[i]));
+            lengths[i] = Slices.length(slices[i]);
+            literals.raw(source, Slices.offset(slices[i]), Slices.length(slices[i]));
         }
         packer.numbers(lengths);
     }

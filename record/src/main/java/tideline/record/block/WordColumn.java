@@ -20,19 +20,19 @@ final class WordColumn {
 
     /** Writes nothing, and returns false, unless all are strings or removals, and zstd alone would do worse. */
     static boolean tryWrite(long[] values, TextWriter writer) {
-        WordColumn column = new WordColumn(writer.text, (int) (Slice.totalLength(values) / 6));
+        WordColumn column = new WordColumn(writer.text, (int) (Slices.totalLength(values) / 6));
         long[] wordCounts = new long[values.length];
         for (int i = 0; i < values.length; i++) {
-            if (Slice.length(values[i]) > 0) {
+            if (Slices.length(values[i]) > 0) {
                 if (!column.isQuoted(values[i])) {
                     return false;
                 }
-                wordCounts[i] = column.split(Slice.offset(values[i]) + 1, Slice.end(values[i]) - 1);
+                wordCounts[i] = column.split(Slices.offset(values[i]) + 1, Slices.end(values[i]) - 1);
             }
         }
         long[] words = column.vocabulary.entries();
         long[] codes = column.codes.toArray();
-        boolean fewRepeats = 4 * Slice.totalLength(words) > 3 * Slice.totalLength(values);
+        boolean fewRepeats = 4 * Slices.totalLength(words) > 3 * Slices.totalLength(values);
         if (codes.length > Packer.MAX_NUMBERS || fewRepeats || comesInPhrases(codes, words.length)) {
             return false;
         }
@@ -58,7 +58,7 @@ final class WordColumn {
         MalformedException.unless(newWords == words.length, "bad count of new words");
         long[] values = new long[count];
         for (int i = 0, next = 0; i < count; next += wordCounts[i++]) {
-            values[i] = wordCounts[i] == 0 ? Slice.of(0, 0) : join(words, codes, next, next + wordCounts[i], reader);
+            values[i] = wordCounts[i] == 0 ? Slices.of(0, 0) : join(words, codes, next, next + wordCounts[i], reader);
         }
         return values;
     }
@@ -85,7 +85,7 @@ final class WordColumn {
     }
 
     private boolean isQuoted(long value) {
-        return Slice.length(value) >= 2 && text[Slice.offset(value)] == '"' && text[Slice.end(value) - 1] == '"';
+        return Slices.length(value) >= 2 && text[Slices.offset(value)] == '"' && text[Slices.end(value) - 1] == '"';
     }
 
     /** Returns the number of words, of which any may be empty. */
@@ -94,7 +94,7 @@ final class WordColumn {
         for (int start = from, end; start <= to; start = end + 1) {
             end = nextSpace(start, to);
             int known = vocabulary.size();
-            int word = vocabulary.add(Slice.of(start, end - start));
+            int word = vocabulary.add(Slices.of(start, end - start));
             codes.add(word == known ? 0 : word + 1);
         }
         return codes.size() - before;
@@ -103,7 +103,7 @@ final class WordColumn {
     /** Looks at eight bytes at once, which spares a mispredicted branch for most words. */
     private int nextSpace(int from, int limit) {
         for (int at = from; at < limit; at += Long.BYTES) {
-            long found = Slice.matches((long) Slice.WORDS.get(text, at), ' ');
+            long found = Slices.matches((long) Slices.WORDS.get(text, at), ' ');
             if (found != 0) {
                 return Math.min(limit, at + Long.numberOfTrailingZeros(found) / 8);
             }

@@ -36,7 +36,7 @@ class DigitsTest {
     private static void assertAgreesWithTheJdk(long number) {
         String expected = Long.toString(number);
         assertEquals(expected.length(), Digits.widthOf(number));
-        byte[] text = new byte[Digits.MAX_WIDTH + Slice.SLACK];
+        byte[] text = new byte[Digits.MAX_WIDTH + Slices.SLACK];
         for (int width : new int[] {expected.length(), Digits.MAX_WIDTH}) {
             Digits.print(number, width, text, 0);
             assertEquals("0".repeat(width - expected.length()) + expected, new String(text, 0, width, US_ASCII));

@@ -49,12 +49,12 @@ class TextColumnTest {
 
     private static void assertBitsEach(int most, IntFunction<String> valueOfRow) {
         List<String> values = IntStream.range(0, ROWS).mapToObj(valueOfRow).toList();
-        byte[] text = (String.join("", values) + " ".repeat(Slice.SLACK)).getBytes(ISO_8859_1);
+        byte[] text = (String.join("", values) + " ".repeat(Slices.SLACK)).getBytes(ISO_8859_1);
         long[] slices = new long[ROWS];
         Arrays.setAll(
                 slices,
-                row -> Slice.of(
-                        row == 0 ? 0 : Slice.end(slices[row - 1]),
+                row -> Slices.of(
+                        row == 0 ? 0 : Slices.end(slices[row - 1]),
                         values.get(row).length()));
         int[] rows = Groups.all(ROWS);
         byte[] packed = ColumnWriter.pack(text, writer -> {
@@ -64,7 +64,8 @@ class TextColumnTest {
         try (ColumnReader reader = new ColumnReader(packed)) {
             reader.origins(1, new int[ROWS], new long[ROWS]);
             List<String> read = Arrays.stream(reader.texts(rows))
-                    .mapToObj(slice -> new String(reader.text(), Slice.offset(slice), Slice.length(slice), ISO_8859_1))
+                    .mapToObj(
+                            slice -> new String(reader.text(), Slices.offset(slice), Slices.length(slice), ISO_8859_1))
                     .toList();
             assertEquals(values, read);
         }

@@ -11,7 +11,7 @@ import tideline.log.Extent;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 
-/** The change feed's call, and what its subscribers share. Each of them is a {@link Feed}. */
+/** The change feed's call, and what its subscribers share. Each has a {@link Subscription}. */
 final class Changes {
     private static final int MAX_FEEDS = 256;
     private static final int MAX_LARGE_BLOCKS_DECODED = 8;
@@ -67,7 +67,7 @@ final class Changes {
                         throw Problem.unavailable("This replica serves " + MAX_FEEDS + " feeds at once. Try later.");
                     }
                     try {
-                        new Feed(node, this, call.request(), collection, out).follow(start);
+                        new Subscription(node, this, call.request(), collection, out).follow(start);
                     } finally {
                         feeds.release();
                     }

@@ -86,7 +86,7 @@ public final class Inbound {
         if (!wanted) {
             cancel();
         } else if (phase instanceof Idle(boolean needsTurn) && mayAsk(needsTurn)) {
-            Staging staged = sink.installation().resumable();
+            StagedSnapshot staged = sink.installation().resumable();
             phase = new Asked(sink.turn().round(), false);
             nextAskMillis = context.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
             ClockMap newest = context.newest();

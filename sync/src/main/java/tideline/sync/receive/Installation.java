@@ -27,7 +27,8 @@ public final class Installation {
 
     private record Idle() implements Phase {}
 
-    private record Draining(Staging staged, String peer, Consumer<Staging.Outcome> then) implements Phase {}
+    private record Draining(StagedSnapshot staged, String peer, Consumer<StagedSnapshot.Outcome> then)
+            implements Phase {}
 
     private record Merging() implements Phase {}
 
@@ -44,7 +45,7 @@ public final class Installation {
     private final Applier applier;
     private final Confirmations confirmations;
     private final Shortfall shortfall;
-    private @Nullable Staging staging;
+    private @Nullable StagedSnapshot staging;
     private Phase phase = new Idle();
 
     public Installation(
@@ -78,11 +79,11 @@ public final class Installation {
                     phase = new Idle();
                     staged.discard();
                     committer.holdDeliveries(false);
-                    barrier.afterInstall(outcome == Staging.Outcome.DONE);
+                    barrier.afterInstall(outcome == StagedSnapshot.Outcome.DONE);
                     then.accept(outcome);
                     context.changed();
                 };
-                if (outcome == Staging.Outcome.DONE) {
+                if (outcome == StagedSnapshot.Outcome.DONE) {
                     committer.raise(staged.map(), () -> {
                         noteInstalled(staged.map(), peer);
                         finish.run();
@@ -105,7 +106,7 @@ public final class Installation {
     }
 
     @Nullable
-    Staging resumable() {
+    StagedSnapshot resumable() {
         if (staging != null && !staging.isSound()) {
             discard();
         }
@@ -116,13 +117,13 @@ public final class Installation {
         return shortfall;
     }
 
-    Staging stage(long snapshotId, ClockMap map) {
+    StagedSnapshot stage(long snapshotId, ClockMap map) {
         discard();
-        staging = new Staging(context, snapshotId, map);
+        staging = new StagedSnapshot(context, snapshotId, map);
         return staging;
     }
 
-    void install(Staging staged, String peer, Consumer<Staging.Outcome> then) {
+    void install(StagedSnapshot staged, String peer, Consumer<StagedSnapshot.Outcome> then) {
         staging = null;
         phase = new Draining(staged, peer, then);
         committer.holdDeliveries(true);

@@ -18,7 +18,7 @@ final class SnapshotReceiver implements Intake {
     private final Runnable askAgain;
     private final Credit credit;
     private final long startedMillis;
-    private @Nullable Staging staging;
+    private @Nullable StagedSnapshot staging;
     private Pace pace;
     private long totalChunks;
     private long receivedBytes;
@@ -40,7 +40,7 @@ final class SnapshotReceiver implements Intake {
         MalformedException.unless(staging == null, "a second offer");
         MalformedException.unless(
                 context.coverage(context.newest()).covers(offer.base()), "a snapshot trimmed too far");
-        Staging staged = sink.installation().resumable();
+        StagedSnapshot staged = sink.installation().resumable();
         if (offer.firstChunk() == 0) {
             staging = sink.installation().stage(offer.snapshotId(), offer.map());
         } else if (staged != null && staged.id() == offer.snapshotId() && staged.chunks() == offer.firstChunk()) {
@@ -52,7 +52,7 @@ final class SnapshotReceiver implements Intake {
     }
 
     void on(Chunk chunk) {
-        Staging staged = offered();
+        StagedSnapshot staged = offered();
         int sizeBytes = chunk.bytes().length;
         credit.received(sizeBytes);
         receivedBytes += sizeBytes;
@@ -62,7 +62,7 @@ final class SnapshotReceiver implements Intake {
     }
 
     void onLastChunk() {
-        Staging staged = offered();
+        StagedSnapshot staged = offered();
         complete = true;
         sink.installation().install(staged, peer.name(), outcome -> react(outcome, askAgain));
     }
@@ -89,14 +89,14 @@ final class SnapshotReceiver implements Intake {
         closed = true;
     }
 
-    private Staging offered() {
+    private StagedSnapshot offered() {
         if (staging == null || complete) {
             throw new MalformedException("a chunk of no snapshot");
         }
         return staging;
     }
 
-    private void react(Staging.Outcome outcome, Runnable onDone) {
+    private void react(StagedSnapshot.Outcome outcome, Runnable onDone) {
         if (!closed) {
             switch (outcome) {
                 case DONE -> onDone.run();

@@ -24,7 +24,7 @@ import tideline.sync.Storage;
  * One subscriber's server-sent events: the log's writes in order, each once a read here would show it. A feed pins
  * nothing. When it cannot go on without a gap it sends {@code reset}, and goes on from now.
  */
-final class Feed {
+final class Subscription {
     private static final int READ_BYTES = 64 * 1024;
     private static final int LARGE_BLOCK_RAW_BYTES = 128 * 1024;
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -40,7 +40,7 @@ final class Feed {
     private Coverage readable;
     private long keptAliveAtNanos = System.nanoTime();
 
-    Feed(Node node, Changes changes, Request request, @Nullable String collection, OutputStream out) {
+    Subscription(Node node, Changes changes, Request request, @Nullable String collection, OutputStream out) {
         this.node = node;
         this.storage = node.storage();
         this.changes = changes;

@@ -10,13 +10,13 @@ import java.nio.ByteOrder;
  * <p>Most slices are a few bytes long, and are handled a word at a time. Their array must therefore have
  * {@link #SLACK} spare bytes at its end.
  */
-final class Slice {
+final class Slices {
     static final int SLACK = 16;
     static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     static final long TOP_BITS = 0x8080_8080_8080_8080L;
     static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
-    private Slice() {}
+    private Slices() {}
 
     static long of(int offset, int length) {
         return (long) offset << 32 | length;

@@ -13,7 +13,7 @@ import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
 
 /** A snapshot on its way in. It outlives the link, so that a cut costs only the chunks that were in flight. */
-final class Staging {
+final class StagedSnapshot {
     enum Outcome {
         DONE,
         DISK_FULL,
@@ -33,7 +33,7 @@ final class Staging {
     /** Touched only by steps, which run one at a time. */
     private @Nullable SnapshotInstaller installer;
 
-    Staging(Context context, long id, ClockMap map) {
+    StagedSnapshot(Context context, long id, ClockMap map) {
         this.context = context;
         this.id = id;
         this.map = map;
