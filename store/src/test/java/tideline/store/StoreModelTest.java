@@ -25,7 +25,7 @@ import tideline.record.Write;
 
 /** Real stores that write, exchange deltas and snapshots, flush and crash at random, and always match the model. */
 class StoreModelTest {
-    @Property(tries = 10, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 12, shrinking = ShrinkingMode.OFF)
     void everyStoreShowsWhatTheModelDoesAfterEveryStep(@ForAll Random random) throws IOException {
         Path folder = Files.createTempDirectory("store-model");
         Model model = new Model();
