@@ -23,7 +23,7 @@ import tideline.lab.fleet.SmallFleet;
 @Command(
         name = "example",
         mixinStandardHelpOptions = true,
-        description = "A crew logs defects through a tunnel, and a conflict is resolved.")
+        description = "Runs an application: a crew keeps working in a tunnel, then settles a conflict.")
 public final class CrewInTunnel implements Callable<Integer> {
     record Defect(String kind, int severity, String status) {}
 

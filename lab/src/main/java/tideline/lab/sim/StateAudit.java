@@ -6,7 +6,7 @@ import tideline.sync.Role;
 import tideline.sync.Settings;
 import tideline.sync.State;
 
-/** Fails if one process ever claims a better state than the interface allows. A worse one only has to end in time. */
+/** Fails if one process ever claims a better state than the protocol allows. A worse one only has to end in time. */
 final class StateAudit {
     private final Ledger ledger;
     private final Settings settings;

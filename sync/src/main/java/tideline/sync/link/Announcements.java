@@ -14,7 +14,7 @@ import tideline.sync.wire.Message.Stance;
 
 /** What one peer has said about itself, and what follows from that for this replica's own state. */
 final class Announcements {
-    /** The interface allows 5 s. The rest is slack for a state that is read a moment after it is worked out. */
+    /** We promise 5 s. The rest is slack for a state that is read a moment after it is worked out. */
     private static final long GRACE_MILLIS = 4_500;
 
     /** A link that is still delivering this long after its last heartbeat left has the next one stuck in a queue. */
