@@ -1,0 +1,100 @@
+# The independent check
+
+Written by someone who wrote none of Tideline and did not read its tests, rig or simulator. It starts `bin/tideline serve`
+behind proxies of its own, and knows replicas only by their flags, ports and data folders. Source was read only to explain findings.
+
+    audit/run                       # everything, with a fresh seed; a verdict for each claim; exit code 1 unless all held
+    audit/run --seed N retention    # one scenario. The seed fixes the choices, though not the timing.
+
+It needs Python 3.11. Two claims need more, and count as not checked without it: the right to mount a tmpfs, and libfaketime.
+
+## How it judges
+
+- **Histories** (`oracle/history.py`). On every replica a client writes numbered records that are never overwritten, each batch
+  with a note of what that replica showed just before. Others read, and send batches of 5,000 to shared records. Meanwhile links are
+  black-holed, one-way, reset or slow, processes killed or paused, and disks wiped, restored or cloned. The record is judged afterwards.
+- **A model** (`oracle/model.py`) of the merge rules, made from the interface's words. Replicas meet in an order that the checker
+  picks, so it knows what each held at each write, and so every body, conflict and tag.
+- **Set pieces** (`scenarios/`), where the right state or count is known at each moment.
+- **It can fail.** Each run spoils a real history in eight ways, and each must be caught. The findings below are the other proof.
+
+## The claims
+
+P1 to P5 are the promises, *I* is the interface, and the rest are pages in [docs](../docs). docs/promises.md adds limits, and no claims of its own.
+
+| verdict line | claims, and where they are made | how it is checked |
+|---|---|---|
+| durability | A saved write survives a crash, and is never lost once a peer has it (P1) | Every write acknowledged on a surviving disk, confirmed by `wait_for=peer` or seen elsewhere is in every final export. A depot is lost after its train has cut the writes from its log. |
+| order | No hole in a writer's writes (P2) | Exports taken during faults |
+| causality | A write comes with all that its origin showed (architecture 3) | Every read, against the notes in it |
+| monotonic | Acknowledged means readable (I); nothing shows before it is durable (architecture 1) | No read lacks what its disk showed or acknowledged earlier, across kill -9 |
+| tags | Their form (I); one tag, one write (architecture 2) | None repeats, with restored disks and live clones |
+| exact-delta | Exactly the missing writes, once (P3); `received` (I) | Counters against known gaps and the proxies' bytes, both ways, through resets, failover and restarts |
+| snapshot | Only beyond the log (P3); at one instant; keeps local writes (architecture 6); trimmed and resumed (protocol) | Counts, reads during the install, bytes when cut twice, crashes during it, a broken lease |
+| current | Never while partly caught up (P3); the 5 s rule; down a chain, withdrawn when the link drops, not for trains' uploads (I) | In histories, a depot must vouch for each `current` answer. Set pieces read a record behind a slow link. |
+| offline | Down after 10 s of silence, or a pause (I) | Black holes, one way and both; SIGSTOP |
+| restoring | Empty and old disks; lasts across restarts; new fleets; no peers; 503 for 404 (I) | Set pieces for each clause |
+| convergence | Identical within 60 s (P4), also where depots cannot all meet | The checker's own hash of each export, after every fault |
+| availability | Reads and writes in every state (P3); no refusal but for a full disk (P5); overload waits (I) | Every call in every history; floods; clients that never read; very wide, deep and large records |
+| full-disk | 507, nothing changed, reads go on, writes resume (P5, runbook) | A real file system, filled, also across a restart |
+| merge | `keep`, `latest`, `resolves`, puts, deletes, a record's tag (I); any route gives the same (architecture 5) | The model, by delta and by snapshot, with crashes |
+| stamps | A write outranks all that was applied, removals too (I); skew is reported (runbook) | Wall clocks ten years apart |
+| values | As written, at full precision (I) | 13 kinds of column made to fool a codec, and odd bodies: by delta, snapshot, feed and replay |
+| batch | All or nothing, in order, 10,000 lines, 16 MiB (I) | Limits to the byte; kill -9 and scans during large batches |
+| records, paging, digest | The calls, ids of 1 to 256 bytes, byte order, `limit`, `next` (I) | 40 odd ids, each also as `prefix` and `after`; pipelining |
+| errors | 4xx, problem+json, the state header, nothing changed (I) | Over 100 bad requests |
+| wait-for | A tag, `current`, `peer`; 503 and 202; 10 s by default (I) | One-way links; the peer is killed right after confirming |
+| status | Its fields, `unsent_writes`, one map entry a writer, `depot_cut_off` (I) | Known counts, across restarts |
+| feed | No gap or repeat, across restarts; `reset` otherwise (I, api) | Followed through faults; a cut log, a snapshot, another or an older disk |
+| retention | Cut within about a tenth; not unsent writes, nor a running catch-up; absence pins nothing; `--log-max-size` (I) | Timed at 10 s; a slow delta whose source is killed |
+| settings | Flag over variable over file; `exec`; loopback only; preferred depot; SIGTERM (I, security) | 18 starts that must fail, with a reason |
+| strangers | Other fleets, authorities, revocation, names, token levels, other sites' pages (security) | Each is tried |
+| damage, backup | A flipped bit is not served or passed on, and is mended; backup, restore, verify (runbook) | One flip in the log, one in the store |
+
+**Not checked.** Loss of power, so fsync itself: kill -9 leaves the page cache. Wall clocks that jump while running. Every figure for speed,
+size or scale, admission in a storm, and a depot's doubled retention: no fleet here has more than seven replicas. HTTPS, rotation of keys
+and tokens, and most bounds in security.md. The formats byte by byte. The status page's contents, the Java client and most CLI commands.
+
+## Findings
+
+| | what | scenario | found on | fixed |
+|---|---|---|---|---|
+| 1 | **False `current` on a slow link**, for up to 9 s beyond the allowance, also down a chain. The heartbeat that announced a burst was queued behind it. | `silent_and_slow_links` | c452b6b | 05625ae |
+| 2 | Status said `offline` and showed the link as up. | the same | c452b6b | 05625ae |
+| 3 | **Two fleets merged** without TLS, when one had a depot with a name known to the other. | `another_fleet` | d72d1d8 | 05625ae |
+| 4 | **A fleet split for good**, even under one authority, when a new train reached a wiped root before its old members did. | `wiped_root`, `wiped_root_with_tls` | d72d1d8 | 05625ae |
+| 5 | Valid JSON nested more than 512 deep was refused. | `awkward_clients` | d72d1d8 | ef89c47 |
+| 6 | Each local write cost as much as its whole record: 10,000 patches that each added a field held up all other writes for 16 s, and on a million fields for over four minutes. | `wide_records` | d72d1d8 | 532feb8 |
+| 7 | **False `current` down a chain** for 12 to 20 ms as a depot finished a snapshot, so `wait_for=current` ended in 404. | `bursts_and_snapshots_down_a_chain` | 8671b98 | 05625ae |
+| 8 | **A train ran out of memory in a delta, and at every start after that.** 2,400 records of 1 MiB took 200 KB of log, and were decoded at once. | `large_records` | 8671b98 | **open** on 36184ae |
+| 9 | What was left of 1: the depot behind the slow link says `catching-up`, but the replicas that stream from it say **`current`**, for 5.6 s beyond the allowance. | `bursts_and_snapshots_down_a_chain` | 05625ae | **open** |
+
+No run lost a write, showed a hole, or gave a wrong value or conflict.
+
+## Checks that were wrong
+
+Each was put right before it landed, and none by changing a seed or a time limit. Findings 3 and 4 were taken for undecidable for ten
+minutes, and their checks weakened; the fix showed otherwise, and the first checks are back.
+
+- The model kept a record alive, as `{}`, for an edit that was concurrent with a delete although a newer `latest` write had hidden all
+  of it. The interface does not say, so that one case now allows `{}` or 404; all replicas must still agree. An empty record may also
+  carry the tag of any write to it that was not deleted.
+- A train was cut off the instant it showed a write, at times before its confirmation was out, so its lease rightly pinned the log.
+  The checker now demands that the lease goes within 5 s, and then cuts.
+- A train was started together with its depots, and expected to pick one that was not up yet. The depots now start first.
+- An outage meant to stay within a 10 s retention lasted 21 s, because the checker was slow to make its records, and rightly ended in a
+  snapshot. The same 4 MB are now made beforehand, in fewer records; the transfer still outlasts the retention and its source.
+
+## Runs
+
+On a shared 32-core machine whose load average was between 25 and 900.
+
+| commit | seed | scenarios | outcome |
+|---|---|---|---|
+| c452b6b | 995749031, 308458243 | the first 24 | findings 1 and 2; two wrong checks |
+| d72d1d8 | 600498150, 900760184, 182709804 | odd topologies, extremes, wall clocks, merges | findings 3 to 6; the model, and one more check, were wrong |
+| 8671b98 | 212616343, 468864321 | wide and large records, chains, wipes | findings 7 and 8; 1, 4 and 6 again |
+| 3ab31fd | 115810651 | all 36, in 326 s | 1, 2, 4, 7 and 8 again; 5 and 6 are gone |
+| 05625ae | 8363990 | all 36, in 291 s | 8 again, and 9; one wrong check. The other 33 scenarios held. |
+| 05625ae | 305837177, 716678812 | `wiped_root`, `another_fleet`, `retention`, as they are now | held |
+| 36184ae | 585403631 | `large_records` | 8 again |
