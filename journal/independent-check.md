@@ -94,7 +94,7 @@ On a shared 32-core machine whose load average was between 25 and 900.
 | c452b6b | 995749031, 308458243 | the first 24 | findings 1 and 2; two wrong checks |
 | d72d1d8 | 600498150, 900760184, 182709804 | odd topologies, extremes, wall clocks, merges | findings 3 to 6; the model, and one more check, were wrong |
 | 8671b98 | 212616343, 468864321 | wide and large records, chains, wipes | findings 7 and 8; 1, 4 and 6 again |
-| 3ab31fd | 115810651 | all 36, in 326 s | 1, 2, 4, 7 and 8 again; 5 and 6 are gone |
-| 05625ae | 8363990 | all 36, in 291 s | 8 again, and 9; one wrong check. The other 33 scenarios held. |
+| 3ab31fd | 115810651 | all 37, in 326 s | 1, 2, 4, 7 and 8 again; 5 and 6 are gone |
+| 05625ae | 8363990 | all 37, in 291 s | 8 again, and 9; one wrong check. The other 34 scenarios held. |
 | 05625ae | 305837177, 716678812 | `wiped_root`, `another_fleet`, `retention`, as they are now | held |
 | 36184ae | 585403631 | `large_records` | 8 again |
