@@ -31,11 +31,12 @@ snapshot lacks nearly everything, and the install would have to read every recor
 `Model`, in the store's tests, shares no code with the rules: it keeps every edit, with the exact values that it removed,
 and works each answer out from scratch. `MergeModelTest` holds the rules to it over 1,500 random histories a run, with
 forks, restarts, deltas and trimmed snapshots, and checks that any order, grouping and repetition gives the same *bytes*.
-`StoreModelTest` does the same with real stores that flush and crash.
+`StoreModelTest` does the same with real stores that flush and crash. It caught both bugs that we planted: trimming a
+removal by the wrong tag, and using a hot record's kept state after the disk had passed it.
 
 The model found no wrong answer, and could not find our worst mistake. The origin reduced the whole record again for
 each edit, so one batch that added 10,000 fields to a record held up all writes for 16 s. It now keeps an index by field
-for the length of a batch (`Standing`).
+for the length of a batch (`Standing`), and that batch takes 0.2 s.
 
 ## What stays unbounded
 
