@@ -71,7 +71,8 @@ class SecurityTest {
     @Test
     void aCertificateIsGoodForItsOwnNameOnly() throws Exception {
         var credentials = new Credentials(issue(fleet, "train-1"), "train-1");
-        var hello = new Message.Hello("train-2", Role.TRAIN, 1, new Membership(0, Membership.Rank.values()[0], false));
+        var hello = new Message.Hello(
+                "train-2", Role.TRAIN, 1, 0, new Membership(0, List.of(), Membership.Rank.NONE, false, false));
         var codec = new Codec();
         var refusal = new CompletableFuture<String>();
         var loop = new ThreadedLoop(refusal::completeExceptionally);
