@@ -29,3 +29,5 @@
 | One batch that added 10,000 fields to a record held up all writes for 16 s | load tests with wide records | the origin indexes a record by field for the length of a batch |
 | A backlog of one large record written over and over was joined whole, for each read and flush | reading the store's bounds after another shortage of memory | entries are reduced as they are joined |
 | A depot crashed if an empty peer linked up while it was installing a snapshot | the simulator, 1 of 4,000 seeds, minutes after the change that caused it | an empty map owes nothing |
+| The same early `current`, further down a chain: a depot whose upstream heartbeat was queued had no write to name, so it passed nothing on | the independent check | it passes on a lack with no witness |
+| A delta of large bodies that compress well (2.4 GB decoded in 196 KB) ran a train out of memory, and again at every start | the independent check | batches for the store are cut by decoded size at each block, not at each message; the simulator's store now checks it |

@@ -87,6 +87,11 @@ final class MemoryStore implements Store {
 
     @Override
     public void apply(List<Block> blocks) {
+        long bytesBeforeLast = blocks.stream()
+                .limit(blocks.size() - 1L)
+                .mapToLong(Block::rawBytes)
+                .sum();
+        Violation.unless(bytesBeforeLast < batchLimitBytes, "the store was given more than it can hold at once");
         flushIfCrowded();
         show(
                 blocks.stream().flatMap(block -> block.writes().stream()).toList(),

@@ -101,14 +101,12 @@ final class Announcements {
         if (heartbeat == null || (streaming && isBehind())) {
             return Long.MIN_VALUE;
         }
-        // What a queued heartbeat announces is unknown, so it must be taken to be something.
-        boolean queued = heardMillis - sentMillis >= QUEUED_MILLIS;
-        return Math.min(targets.dueMillis(), queued ? sentMillis + GRACE_MILLIS : Targets.NEVER);
+        return Math.min(targets.dueMillis(), queuedDueMillis(heardMillis));
     }
 
     /** The depot's backlog that this replica is owed through this peer, if there is one. */
     @Nullable
-    Lack lack(boolean streaming) {
+    Lack lack(boolean streaming, long heardMillis) {
         long nowMillis = context.nowMillis();
         if (!streaming || (!isBehind() && targets.positionsDueMillis() > nowMillis)) {
             sharedLack = null;
@@ -116,9 +114,17 @@ final class Announcements {
         if (role == Role.DEPOT && targets.overdueWrite(nowMillis) instanceof Tag witness) {
             return new Lack(witness, 1);
         }
+        if (role == Role.DEPOT && streaming && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis) {
+            return new Lack(Lack.UNNAMED, 1);
+        }
         return sharedLack == null || sharedLack.hops() == Lack.MAX_HOPS
                 ? null
                 : new Lack(sharedLack.witness(), sharedLack.hops() + 1);
+    }
+
+    /** What a queued heartbeat announces is unknown, so it must be taken to be something. */
+    private long queuedDueMillis(long heardMillis) {
+        return heardMillis - sentMillis >= QUEUED_MILLIS ? sentMillis + GRACE_MILLIS : Targets.NEVER;
     }
 
     /** An echo errs early by however long it queued on the way out, so the best one counts, fading for drift. */

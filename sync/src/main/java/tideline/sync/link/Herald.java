@@ -59,7 +59,7 @@ final class Herald {
     private static List<Owed> owed(List<Session> sessions) {
         List<Owed> owed = new ArrayList<>();
         for (Session session : sessions) {
-            if (session.heard().lack(session.isStreaming()) instanceof Lack lack) {
+            if (session.heard().lack(session.isStreaming(), session.link().heardMillis()) instanceof Lack lack) {
                 owed.add(new Owed(session, lack));
             }
         }

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.record.block.Block;
-import tideline.record.block.Blocks;
 import tideline.sync.host.Lane;
 
 /**
@@ -19,7 +19,8 @@ public final class Applier {
     private static final long GATHER_MILLIS = 1_000;
     private static final long RETRY_MILLIS = 500;
 
-    private record Logged(List<Block> blocks, long rawBytes, long logEnd) {}
+    /** One block, since a small message of blocks that compress well can be gigabytes once decoded. */
+    private record Logged(Block block, long logEnd) {}
 
     private final Context context;
     private final Deque<Logged> waiting = new ArrayDeque<>();
@@ -39,7 +40,9 @@ public final class Applier {
     }
 
     public long unappliedWrites() {
-        return count(applying) + count(waiting);
+        return Stream.concat(applying.stream(), waiting.stream())
+                .mapToLong(logged -> logged.block().writeCount())
+                .sum();
     }
 
     public void applyNext() {
@@ -50,10 +53,10 @@ public final class Applier {
         for (long bytes = 0; bytes < context.store().batchLimitBytes() && !waiting.isEmpty(); ) {
             Logged next = waiting.remove();
             applying.add(next);
-            bytes += next.rawBytes();
-            waitingBytes -= next.rawBytes();
+            bytes += next.block().rawBytes();
+            waitingBytes -= next.block().rawBytes();
         }
-        apply(applying.stream().flatMap(logged -> logged.blocks().stream()).toList());
+        apply(applying.stream().map(Logged::block).toList());
         context.changed();
     }
 
@@ -63,15 +66,14 @@ public final class Applier {
 
     void add(List<Block> blocks, long logEnd, boolean backlog) {
         moreIsComing = backlog;
-        if (blocks.isEmpty()) {
-            return;
-        }
+
         if (waiting.isEmpty()) {
             waitingSinceMillis = context.nowMillis();
         }
-        waiting.add(
-                new Logged(blocks, blocks.stream().mapToLong(Block::rawBytes).sum(), logEnd));
-        waitingBytes += waiting.getLast().rawBytes();
+        for (Block block : blocks) {
+            waiting.add(new Logged(block, logEnd));
+            waitingBytes += block.rawBytes();
+        }
     }
 
     private void apply(List<Block> blocks) {
@@ -84,13 +86,5 @@ public final class Applier {
                 context.loop().schedule(RETRY_MILLIS, () -> apply(blocks));
             }
         });
-    }
-
-    private static long count(Iterable<Logged> batches) {
-        long writes = 0;
-        for (Logged logged : batches) {
-            writes += Blocks.writeCount(logged.blocks());
-        }
-        return writes;
     }
 }

@@ -65,13 +65,16 @@ public final class Replay {
                 batch.addAll(held.overlap(block.spans()) == 0 ? List.of(block) : Blocks.without(List.of(block), held));
                 batchBytes += block.rawBytes();
                 held.add(block.spans());
+                if (batchBytes >= store.batchLimitBytes()) {
+                    store.replay(List.copyOf(batch));
+                    batch.clear();
+                    batchBytes = 0;
+                }
             }
             position = found.next();
-            if (!batch.isEmpty() && (batchBytes >= store.batchLimitBytes() || position >= extent.end())) {
-                store.replay(List.copyOf(batch));
-                batch.clear();
-                batchBytes = 0;
-            }
+        }
+        if (!batch.isEmpty()) {
+            store.replay(batch);
         }
     }
 }

@@ -18,6 +18,7 @@ import tideline.record.block.Blocks;
 record Packer(Lineage lineage, String peer, boolean allowsEcho) {
     private static final int LARGE_WRITES = 2_000;
     private static final int LARGE_BYTES = 64 << 10;
+    private static final int LARGE_RAW_BYTES = 1 << 20;
 
     List<Block> pack(List<Block> blocks, Coverage held) {
         List<Block> packed = new ArrayList<>();
@@ -44,7 +45,9 @@ record Packer(Lineage lineage, String peer, boolean allowsEcho) {
     }
 
     private static boolean isLarge(Block block) {
-        return block.writeCount() >= LARGE_WRITES || block.bytes().length >= LARGE_BYTES;
+        return block.writeCount() >= LARGE_WRITES
+                || block.bytes().length >= LARGE_BYTES
+                || block.rawBytes() >= LARGE_RAW_BYTES;
     }
 
     private static List<Block> join(List<Block> run, boolean whole, Coverage held) {

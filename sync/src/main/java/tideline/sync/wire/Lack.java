@@ -10,6 +10,9 @@ import tideline.clock.Tag;
  * @param hops how many links the word has crossed, so that it dies out if it finds a loop
  */
 public record Lack(Tag witness, int hops) {
+    /** The witness for a backlog of which no write can be named yet. Nobody holds it, so everybody passes it on. */
+    public static final Tag UNNAMED = new Tag(0, 1);
+
     public static final int MAX_HOPS = 32;
     public static final int MOST_IN_A_HEARTBEAT = 4;
 }
