@@ -31,3 +31,5 @@
 | A depot crashed if an empty peer linked up while it was installing a snapshot | the simulator, 1 of 4,000 seeds, minutes after the change that caused it | an empty map owes nothing |
 | The same early `current`, further down a chain: a depot whose upstream heartbeat was queued had no write to name, so it passed nothing on | the independent check | it passes on a lack with no witness |
 | A delta of large bodies that compress well (2.4 GB decoded in 196 KB) ran a train out of memory, and again at every start | the independent check | batches for the store are cut by decoded size at each block, not at each message; the simulator's store now checks it |
+| In a chain of depots whose names made two trees of it, a backlog coming to one tree was not passed on to the other's trains, which said `current` | the independent check | heartbeats name the tree's root, and a depot grafts on a neighbour of another tree that lacks a backlog |
+| A map that had queued behind data got its full grace on arrival, so a lack was withdrawn some 20 ms too soon | the independent check | its grace runs from the heartbeat before it |

@@ -77,7 +77,7 @@ final class StandIn implements AutoCloseable {
 
     /** Due every second, on a link that is to last. */
     void beat(boolean wantsStream) {
-        Stance stance = new Stance(State.CURRENT, false, wantsStream, List.of(), PreparedFolder.MEMBERSHIP, 0);
+        Stance stance = new Stance(State.CURRENT, false, wantsStream, List.of(), PreparedFolder.MEMBERSHIP, 0, 0);
         send(new Heartbeat((long) (watch.seconds() * 1000), 0, System.currentTimeMillis(), 0, 0, stance));
     }
 

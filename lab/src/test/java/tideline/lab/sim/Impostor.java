@@ -146,7 +146,13 @@ final class Impostor implements Connection {
                 .map(tag -> new Lack(tag, below(Lack.MAX_HOPS + 1)))
                 .toList();
         return new Stance(
-                pick(List.of(State.values())), flag(), below(4) > 0, lacks, greeting.membership(), below(256));
+                pick(List.of(State.values())),
+                flag(),
+                below(4) > 0,
+                lacks,
+                greeting.membership(),
+                below(256),
+                below(2));
     }
 
     private ClockMap map() {

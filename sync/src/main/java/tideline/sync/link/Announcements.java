@@ -47,8 +47,10 @@ final class Announcements {
     void on(Holding latest) {
         holding = latest;
         long nowMillis = context.nowMillis();
+        // It may have queued behind data, but it left before the next heartbeat did.
+        long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Session.HEARTBEAT_MILLIS);
         boolean vouches = role == Role.DEPOT && !latest.restoring();
-        targets.announce(latest.newest(), vouches, nowMillis, latest.urgent() ? nowMillis : nowMillis + GRACE_MILLIS);
+        targets.announce(latest.newest(), vouches, nowMillis, latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS);
     }
 
     void on(Heartbeat latest, boolean streaming, Held applied) {
@@ -136,7 +138,7 @@ final class Announcements {
         }
         return offsetMillis == null
                 ? nowMillis
-                : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - GRACE_MILLIS, nowMillis);
+                : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - Link.SILENCE_MILLIS, nowMillis);
     }
 
     /** Whether the peer is a depot that is restoring, or lacks a third depot's backlog. */

@@ -26,7 +26,7 @@ final class Herald {
     }
 
     /** Sends whatever is news, and the heartbeats that are due. */
-    void announce(List<Session> sessions) {
+    void announce(List<Session> sessions, int root) {
         if (toldRestoring != standing.isRestoring()) {
             toldRestoring = standing.isRestoring();
             sessions.forEach(session -> session.sendMap(true));
@@ -34,7 +34,7 @@ final class Herald {
         List<Owed> owed = context.isDepot() ? owed(sessions) : List.of();
         Standing.Report report = standing.report();
         for (Session session : sessions) {
-            session.beat(report, owed.isEmpty() ? List.of() : owedByOthers(owed, session));
+            session.beat(report, root, owed.isEmpty() ? List.of() : owedByOthers(owed, session));
         }
     }
 

@@ -64,7 +64,7 @@ public final class Links implements Installation.Barrier {
         dialler.pump();
         tree.choose(sessions, parts.sink().turn().isTaken());
         publish();
-        herald.announce(sessions);
+        herald.announce(sessions, tree.root());
         parts.source().feed().advance();
         sessions.forEach(Session::pump);
     }

@@ -24,7 +24,7 @@ import tideline.sync.wire.Message.ToSource;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 final class Session implements Inbound.Link {
-    private static final long HEARTBEAT_MILLIS = 1_000;
+    static final long HEARTBEAT_MILLIS = 1_000;
 
     private final Parts parts;
     private final Context context;
@@ -122,9 +122,15 @@ final class Session implements Inbound.Link {
     }
 
     /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
-    void beat(Standing.Report report, List<Lack> lacks) {
+    void beat(Standing.Report report, int root, List<Lack> lacks) {
         Stance stance = new Stance(
-                report.state(), report.cutOff(), wanted, lacks, parts.fleet().membership(), report.newFleetRadius());
+                report.state(),
+                report.cutOff(),
+                wanted,
+                lacks,
+                parts.fleet().membership(),
+                report.newFleetRadius(),
+                root);
         long nowMillis = context.nowMillis();
         if (stanceSent == null || isNews(stanceSent, stance) || nowMillis - heartbeatSentMillis >= HEARTBEAT_MILLIS) {
             stanceSent = stance;
@@ -231,6 +237,7 @@ final class Session implements Inbound.Link {
         return before.state() != now.state()
                 || before.wantsStream() != now.wantsStream()
                 || before.newFleetRadius() != now.newFleetRadius()
+                || before.root() != now.root()
                 || !before.membership().equals(now.membership())
                 || !hopsOf(before).equals(hopsOf(now));
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.local.Context;
+import tideline.sync.wire.Message.Stance;
 
 /**
  * Chooses the links that carry writes, so that each write reaches each replica about once. No messages are needed.
@@ -43,6 +44,7 @@ final class Tree {
     private final List<Session> grafts = new ArrayList<>();
     private long reviewMillis;
     private long nextGraftMillis;
+    private int root;
 
     Tree(Context context) {
         this.context = context;
@@ -50,9 +52,17 @@ final class Tree {
         this.nextGraftMillis = reviewMillis;
     }
 
+    /** Equal on two depots if their chains of parents meet. */
+    int root() {
+        return root;
+    }
+
     void choose(List<Session> sessions, boolean isFetchingBacklog) {
         grafts.retainAll(sessions);
         Session parent = parentAmong(sessions);
+        root = parent != null && parent.heard().stance() instanceof Stance above
+                ? above.root()
+                : context.name().hashCode();
         if (context.nowMillis() >= reviewMillis) {
             prune(sessions);
         }
@@ -107,10 +117,14 @@ final class Tree {
         record Creditor(Session session, boolean needsSnapshot, long sinceMillis) {}
         List<Creditor> creditors = new ArrayList<>();
         for (Session session : sessions) {
-            if (!session.isStreaming()
-                    && session.heard().targets().debt() instanceof Debt debt
-                    && debt.isHopeless(context)) {
-                creditors.add(new Creditor(session, session.heard().holding().needsSnapshot(), debt.sinceMillis()));
+            if (session.isStreaming()) {
+                continue;
+            }
+            boolean needsSnapshot = session.heard().holding().needsSnapshot();
+            if (session.heard().targets().debt() instanceof Debt debt && debt.isHopeless(context)) {
+                creditors.add(new Creditor(session, needsSnapshot, debt.sinceMillis()));
+            } else if (awaitsBacklogInAnotherTree(session)) {
+                creditors.add(new Creditor(session, needsSnapshot, context.nowMillis()));
             }
         }
         if (!creditors.isEmpty()) {
@@ -122,6 +136,14 @@ final class Tree {
             nextGraftMillis = nowMillis + GRAFT_MILLIS;
             reviewMillis = nowMillis + REVIEW_MILLIS;
         }
+    }
+
+    /** No tree will bring that backlog here, and only a stream would tell this depot's trains that it is missing. */
+    private boolean awaitsBacklogInAnotherTree(Session session) {
+        return session.isDepot()
+                && session.heard().stance() instanceof Stance stance
+                && stance.root() != root
+                && !stance.lacks().isEmpty();
     }
 
     private void prune(List<Session> sessions) {

@@ -198,13 +198,18 @@ public final class Codec {
         out.oneByte(stance.state().ordinal()).bool(stance.cutOff()).bool(stance.wantsStream());
         out.list(stance.lacks(), (lack, _) -> lack.witness().writeTo(out.varLong(lack.hops())));
         stance.membership().writeTo(out);
-        out.varLong(stance.newFleetRadius());
+        out.varLong(stance.newFleetRadius()).fixedInt(stance.root());
     }
 
     private static Stance readStance(ByteReader in) {
         return new Stance(
-                readEnum(in, State.values()), in.bool(), in.bool(), readLacks(in), Membership.readFrom(in), (int)
-                        in.upTo(Short.MAX_VALUE));
+                readEnum(in, State.values()),
+                in.bool(),
+                in.bool(),
+                readLacks(in),
+                Membership.readFrom(in),
+                (int) in.upTo(Short.MAX_VALUE),
+                in.fixedInt());
     }
 
     private static List<Lack> readLacks(ByteReader in) {

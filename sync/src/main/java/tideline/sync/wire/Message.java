@@ -47,6 +47,7 @@ public sealed interface Message {
      * @param cutOff whether the sender has peers, and no link to a depot
      * @param wantsStream a link carries writes, both ways, if either end wants it to
      * @param newFleetRadius every depot within this many links of the sender is restoring, and has heard from its peers
+     * @param root a hash of the name at the top of the sender's tree
      */
     record Stance(
             State state,
@@ -54,7 +55,8 @@ public sealed interface Message {
             boolean wantsStream,
             List<Lack> lacks,
             Membership membership,
-            int newFleetRadius) {}
+            int newFleetRadius,
+            int root) {}
 
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {

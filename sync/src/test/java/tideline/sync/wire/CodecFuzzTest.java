@@ -19,7 +19,7 @@ import tideline.sync.State;
 class CodecFuzzTest {
     static Stream<byte[]> seeds() {
         var membership = new Membership(7, List.of(6L), Membership.Rank.FOUNDED, false, true);
-        var stance = new Message.Stance(State.CURRENT, false, true, List.of(), membership, 0);
+        var stance = new Message.Stance(State.CURRENT, false, true, List.of(), membership, 0, 9);
         ClockMap map = ClockMap.of(List.of(new Tag(1, 20), new Tag(2, 300)));
         return Stream.of(
                 link(
