@@ -237,7 +237,6 @@ final class Session implements Inbound.Link {
         return before.state() != now.state()
                 || before.wantsStream() != now.wantsStream()
                 || before.newFleetRadius() != now.newFleetRadius()
-                || before.root() != now.root()
                 || !before.membership().equals(now.membership())
                 || !hopsOf(before).equals(hopsOf(now));
     }
