@@ -33,3 +33,4 @@
 | A delta of large bodies that compress well (2.4 GB decoded in 196 KB) ran a train out of memory, and again at every start | the independent check | batches for the store are cut by decoded size at each block, not at each message; the simulator's store now checks it |
 | In a chain of depots whose names made two trees of it, a backlog coming to one tree was not passed on to the other's trains, which said `current` | the independent check | heartbeats name the tree's root, and a depot grafts on a neighbour of another tree that lacks a backlog |
 | A map that had queued behind data got its full grace on arrival, so a lack was withdrawn some 20 ms too soon | the independent check | its grace runs from the heartbeat before it |
+| Readers held back by their own slow links kept their admission slots, so others queued at an idle depot and missed the 60 s | the simulator: seed 538385516137 at 9ee0c6d | a transfer that only trickled through its turn goes on without a slot, and lends another |

@@ -148,6 +148,11 @@ final class DeltaSender implements Transfer {
     }
 
     @Override
+    public long confirmedBytes() {
+        return window.confirmedBytes();
+    }
+
+    @Override
     public long missingWrites() {
         long end = context.log().extent().end();
         return window.isEmpty() && position >= end

@@ -119,6 +119,11 @@ final class SnapshotSender implements Transfer {
     }
 
     @Override
+    public long confirmedBytes() {
+        return window.confirmedBytes();
+    }
+
+    @Override
     public long missingWrites() {
         return missingWrites;
     }

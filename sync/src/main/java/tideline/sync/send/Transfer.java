@@ -18,6 +18,8 @@ sealed interface Transfer permits DeltaSender, SnapshotSender {
     /** Whether it can go no further, so that the receiver must ask again. */
     boolean isStuck();
 
+    long confirmedBytes();
+
     long missingWrites();
 
     @Nullable

@@ -27,6 +27,7 @@ public final class Window<T> {
     private long limitBytes;
     private long unconfirmedBytes;
     private long confirmedMessages;
+    private long confirmedBytes;
     private boolean open;
 
     Window(long minBytes) {
@@ -41,6 +42,10 @@ public final class Window<T> {
 
     boolean hasRoom() {
         return open && unconfirmedBytes < limitBytes;
+    }
+
+    long confirmedBytes() {
+        return confirmedBytes;
     }
 
     boolean isEmpty() {
@@ -60,6 +65,7 @@ public final class Window<T> {
             boolean prompt = nowMillis - sent.atMillis() < PROMPT_MILLIS;
             limitBytes = Math.clamp(limitBytes + (prompt ? sent.bytes() : -sent.bytes() / 2), minBytes, MAX_BYTES);
             unconfirmedBytes -= sent.bytes();
+            confirmedBytes += sent.bytes();
             each.accept(sent.note());
         }
     }
