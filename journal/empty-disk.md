@@ -40,5 +40,6 @@ hole, and wrote it down rather than closing it. The independent check then faile
 
 What tells a reborn depot from a namesake is time: its disk is younger than our last word from that name. A fleet also
 remembers its former ids, for members who were away when it changed. One case cannot be decided by any rule: a namesake,
-founded in the same way, after we last heard the real one. It is let in. A separate authority or `--fleet NAME` for each
-fleet removes all guessing, and the runbook uses both.
+founded in the same way, after we last heard the real one. It is let in. And the rule can still be defeated: with a
+peerless depot wiped and restored at random, 7 of 4,000 simulated runs split for good. So none of it applies under TLS, where
+the authority says who belongs, or with `--fleet NAME`. The runbook uses both.

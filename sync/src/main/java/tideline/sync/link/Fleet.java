@@ -82,15 +82,19 @@ public final class Fleet {
         raiseRank(Rank.FOUNDED);
     }
 
-    /** Each end judges from the same two greetings, so one of them can leave the decision to the other. */
-    boolean admits(Hello ours, Hello theirs) {
+    /**
+     * Each end judges from the same two greetings, so one of them can leave the decision to the other.
+     *
+     * @param certified whether the fleet's own authority vouches for the peer, which leaves nothing to guess
+     */
+    boolean admits(Hello ours, Hello theirs, boolean certified) {
         Membership their = theirs.membership();
         if (isCompatible(their)) {
             return true;
         }
-        return (rank != Rank.NAMED || their.rank() != Rank.NAMED)
-                && their.foundedAlone() == foundedAlone
+        boolean foundedTwice = their.foundedAlone() == foundedAlone
                 && (theirs.diskAgeMillis() > ours.diskAgeMillis() || acquaintances.isReborn(theirs));
+        return (rank != Rank.NAMED || their.rank() != Rank.NAMED) && (certified || foundedTwice);
     }
 
     /** Both ends have admitted each other. */

@@ -231,7 +231,7 @@ final class Link implements Connection.Listener, Peer {
             refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
         } else if (peer.role() == Role.TRAIN && !context.isDepot()) {
             refuse("trains link only with depots");
-        } else if (!peer.name().equals(context.name()) && !parts.fleet().admits(greeting, peer)) {
+        } else if (!peer.name().equals(context.name()) && !parts.fleet().admits(greeting, peer, proven != null)) {
             refuse("%s and %s belong to different fleets".formatted(peer.name(), context.name()));
         } else {
             links.onGreeted(this);
