@@ -18,7 +18,7 @@ import tideline.record.Merged;
 import tideline.record.Op;
 
 /**
- * The merge rules as the interface words them, sharing no code with the real ones. It keeps every edit for ever, with
+ * The merge rules as they are worded for users, sharing no code with the real ones. It keeps every edit for ever, with
  * the exact values that each did away with, and works each answer out from scratch.
  */
 final class Model {

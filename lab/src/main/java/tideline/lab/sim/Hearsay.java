@@ -10,7 +10,7 @@ import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Holding;
 
 /**
- * What a replica has been told over one connection, as seen by tapping the wire. The figures are the interface's, and
+ * What a replica has been told over one connection, as seen by tapping the wire. The figures are those promised, and
  * the writes are those that the sender really held, so the replica's own bookkeeping plays no part.
  */
 final class Hearsay {

@@ -62,17 +62,17 @@ final class Changes {
     Response follow(Call call) {
         String collection = call.collectionFilter();
         Cursor start = start(call);
-        return Response.of(200, "text/event-stream", out -> {
-                    if (!feeds.tryAcquire()) {
-                        throw Problem.unavailable("This replica serves " + MAX_FEEDS + " feeds at once. Try later.");
-                    }
-                    try {
-                        new Subscription(node, this, call.request(), collection, out).follow(start);
-                    } finally {
-                        feeds.release();
-                    }
-                })
-                .header("Cache-Control", "no-store");
+        Response response = Response.of(200, "text/event-stream", out -> {
+            if (!feeds.tryAcquire()) {
+                throw Problem.unavailable("This replica serves " + MAX_FEEDS + " feeds at once. Try later.");
+            }
+            try {
+                new Subscription(node, this, call.request(), collection, out).follow(start);
+            } finally {
+                feeds.release();
+            }
+        });
+        return response.header("Cache-Control", "no-store");
     }
 
     Runs runs() {

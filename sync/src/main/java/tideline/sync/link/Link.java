@@ -65,9 +65,7 @@ final class Link implements Connection.Listener, Peer {
     /** The dialler's choice of this connection, among those that have said hello. */
     void proceed() {
         ClockMap newest = context.newest();
-        boolean needsSnapshot = mapReceived != null
-                && !context.coverage(mapReceived.newest())
-                        .covers(context.log().extent().oldest());
+        boolean needsSnapshot = mapReceived != null && context.isBelowCutoff(context.coverage(mapReceived.newest()));
         mapSent = new Holding(newest, links.isRestoring(), true, needsSnapshot);
         send(mapSent);
     }

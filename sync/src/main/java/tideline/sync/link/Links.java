@@ -72,10 +72,8 @@ public final class Links implements Installation.Barrier {
     public void tick() {
         dropSilent();
         sessions.forEach(session -> session.outbound().renewLease());
-        parts.source()
-                .upkeep()
-                .expectFellowDepots(context.isDepot()
-                        && (dialler.hasPeers() || sessions.stream().anyMatch(Session::isDepot)));
+        boolean knowsOfDepots = dialler.hasPeers() || sessions.stream().anyMatch(Session::isDepot);
+        parts.source().upkeep().expectFellowDepots(context.isDepot() && knowsOfDepots);
         herald.exchangeMaps(sessions);
         leaveBusyDepot();
     }
@@ -156,9 +154,7 @@ public final class Links implements Installation.Barrier {
             standing.onOldDisk(session.link().name(), dialler);
         }
         // The map that opened the link may have been overtaken by a snapshot, or by the end of restoring.
-        if (sent.restoring() != isRestoring()
-                || !context.coverage(sent.newest())
-                        .covers(context.log().extent().oldest())) {
+        if (sent.restoring() != isRestoring() || context.isBelowCutoff(context.coverage(sent.newest()))) {
             session.sendMap(true);
         }
         reconsider();

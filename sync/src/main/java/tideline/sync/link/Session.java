@@ -97,10 +97,8 @@ final class Session implements Inbound.Link {
             }
             case Heartbeat heartbeat -> {
                 heard.on(heartbeat, wanted || heartbeat.stance().wantsStream(), parts.applied());
-                if (!parts.fleet()
-                        .agreesWith(
-                                Objects.requireNonNull(link.hello()),
-                                heartbeat.stance().membership())) {
+                Hello peer = Objects.requireNonNull(link.hello());
+                if (!parts.fleet().agreesWith(peer, heartbeat.stance().membership())) {
                     link.drop("it has joined another fleet");
                 }
                 links.reconsider();
@@ -220,7 +218,7 @@ final class Session implements Inbound.Link {
     }
 
     private boolean needsSnapshot() {
-        return !heldByPeer().covers(context.log().extent().oldest());
+        return context.isBelowCutoff(heldByPeer());
     }
 
     private void credit(Holding holding) {

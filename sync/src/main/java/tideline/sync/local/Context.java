@@ -70,6 +70,11 @@ public record Context(Settings settings, Host host, Storage storage, Runnable on
         return log().extent().newest();
     }
 
+    /** Whether whoever holds this lacks writes that have left the log, so that only a snapshot can help. */
+    public boolean isBelowCutoff(Coverage held) {
+        return !held.covers(log().extent().oldest());
+    }
+
     public Coverage coverage(ClockMap map) {
         return new Coverage(lineage(), map);
     }

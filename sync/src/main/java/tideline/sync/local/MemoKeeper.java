@@ -41,17 +41,13 @@ public final class MemoKeeper {
         if (isUrgent(memo, atRest) || (sinceMillis >= LAZY_MILLIS && !memo.equals(saved))) {
             saving = true;
             triedMillis = context.nowMillis();
-            context.loop()
-                    .offload(
-                            Lane.COMMIT,
-                            () -> Room.suffices(
-                                    () -> memo.save(context.storage().disk())),
-                            done -> {
-                                saving = false;
-                                failed = !done;
-                                saved = done ? memo : saved;
-                                context.changed();
-                            });
+            Runnable save = () -> memo.save(context.storage().disk());
+            context.loop().offload(Lane.COMMIT, () -> Room.suffices(save), done -> {
+                saving = false;
+                failed = !done;
+                saved = done ? memo : saved;
+                context.changed();
+            });
         }
     }
 

@@ -89,8 +89,7 @@ final class Snapshot {
 
     /** Whether the log still reaches back to it. If not, a receiver would only need another. */
     boolean isUseful() {
-        return phase != Phase.ABANDONED
-                && context.coverage(map).covers(context.log().extent().oldest());
+        return phase != Phase.ABANDONED && !context.isBelowCutoff(context.coverage(map));
     }
 
     boolean suits(Coverage held) {
