@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
@@ -65,6 +66,25 @@ class TruncationRaceTest extends Script {
 
         assertEquals(1, trains.stream().filter(each -> each.held().size() > 0).count(), "one slot, so one is served");
         trains.forEach(this::runUntilCaughtUp);
+        finishByDelta();
+    }
+
+    @RepeatedTest(SEEDS)
+    void readersHeldBackByTheirOwnLinksDoNotKeepOthersQueued() {
+        depot = addDepotWithWitness();
+        Machine[] trains = new Machine[4];
+        Arrays.setAll(trains, i -> fleet.addTrain("train-" + i, "depot-1"));
+        fleet.converge();
+        buildBacklogFor(trains);
+        long startedMillis = fleet.nowMillis();
+
+        fleet.runUntil(() -> Arrays.stream(trains).anyMatch(each -> each.shown().equals(depot.shown())));
+        long firstMillis = fleet.nowMillis() - startedMillis;
+        Arrays.stream(trains).forEach(this::runUntilCaughtUp);
+
+        assertTrue(firstMillis < 120_000, "about 100 KB at 1 KB a second, as if it had the depot to itself");
+        assertTrue(
+                fleet.nowMillis() - startedMillis < firstMillis + 60_000, "taking turns would be four times as long");
         finishByDelta();
     }
 
