@@ -1,0 +1,68 @@
+# The simulator
+
+**The problem.** The failures that hurt our predecessors were races: a verdict against a truncation, a crash between two
+files, a restored disk. Real processes meet those by luck, and never twice. So the shipped `Replica`, `Log`, codecs and merge
+rules also run on one thread of virtual time, where a seed decides everything.
+
+## What it checks against
+
+| option | why not, or why |
+|---|---|
+| Compare digests at the end | blind to a hole that heals, a false `current`, and a loss that all replicas share |
+| Compare the replicas' clock maps at each step | a wrong map vouches for itself |
+| Number every write in a ledger, and reason with plain sets of those numbers | chosen; compared on paper only |
+
+Each write is recorded with all that its replica showed when it was made. Each log is read back as it grows, and the wire is
+tapped, so maps, verdicts, deltas and states are all held against those sets. Twin runs must agree on a hash of every event and frame.
+
+Each seed also draws its topology, its limits and which kinds of fault occur at all. The limits are tiny (segments of 500 bytes,
+10 s of retention, one slot), so a few hundred writes reach truncation, queues and snapshots.
+
+## Results
+
+All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 simulated seconds and 0.2 s of a core.
+
+The first long run (9ee0c6d) was stopped after some 63,000 seeds, of which 7 failed, none on safety. Two missed the 60 s because
+slow readers kept their admission slots, which is fixed. Three did not recover under load on links slower than the load. In two,
+an unnamed fleet refused an old train after its depots had lost their disks again and again.
+
+`simulate --railway-day N` takes 7 trains in 24 through a 10-minute outage and then a nine-hour one, against six hours of log.
+The times are simulated, and the write rate is tiny, so they show the protocol's round trips and not its speed.
+
+| replicas | commit | outages and retention | writes | steps | storm: snapshots, slowest to current | nine hours: the same |
+|---|---|---|---|---|---|---|
+| 240 | c13101c | real length | 539 | 145 million | 0 of 70, 0.7 s | 70 of 70, 2.0 s |
+| 2,400 | 96fc1d9 | divided by 30 | 5,183 | 75 million | 0 of 700, 0.7 s | 700 of 700, 3.6 s |
+
+The second took 75 minutes, and so is from an early commit. At real length it would be some 1.5 billion steps.
+
+| planted bug | what stopped it |
+|---|---|
+| no fsync | after a power cut, the log refuses to open: a frame that it had called synced is unreadable |
+| a skipped block | a write is shown without writes that it followed |
+| an early `current` | it says current while its depot is restoring |
+| a reused tick | a tag names a second write |
+| a snapshot that drops local writes | writes that were durable are gone |
+| a late cutoff | writes above the cutoff are not in the log |
+
+Each fell within its first few seeds. Jazzer played 169,746 peers against a live depot in five minutes, and found nothing.
+
+## What we guessed wrong
+
+- **That it would find lost writes.** It found none. Its [bugs](bugs.md) were one crash, and otherwise stalls or waste: a flag that never cleared,
+  a snapshot that never suited its own receiver, two peers that each seemed to promise a delta.
+- **That safety and convergence were enough to check.** Some 10,000 seeds passed them, while 3% hid needless snapshots or miscounts.
+  Those showed only once each verdict had to be the *best* one possible.
+- **That random timing would cut snapshots.** It resumed 13 in 1,000 seeds. With faults aimed just after a catch-up's turning
+  points, and resets in every run, it is about 90.
+- **That our named cases raced the truncation.** At first the depot wrote the backlog itself, with its only train away, so the
+  log was pinned by writes that no peer had, and the leases were never tried. The cases that expected a snapshot gave it away.
+
+## What it does not see
+
+- **RocksDB, Netty, TLS and HTTP.** Its store is a map with the shipped merge rules. The store's own tests and the rig cover the rest.
+- **Two threads inside one call.** Offloaded work is interleaved whole, though a power cut can fall at any disk operation within it.
+- **Two things that we know fail, and so leave out.** In an unnamed fleet it never wipes a depot that lists no peers: 7 of 4,000
+  seeds then split for good, which is [a stated limit](../docs/promises.md). And recovery *while writes go on*, which is more than
+  we promise, is asked only of the third of runs that have headroom. With a 3 KB log, or one slot and 100-byte reads, 7 of 18,500
+  seeds were overloaded. Those runs must still converge once the writes stop.
