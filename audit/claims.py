@@ -29,6 +29,9 @@ CLAIMS = {
     "strangers": "Other fleets, revoked or missing certificates and weak tokens are refused",
     "damage": "Flipped bits are never served, and are mended from a peer",
     "backup": "A backup restores, and verify tells a sound folder",
-    "checker": "The checker itself fails on a corrupted record",
+    "commands": "The commands do what the documents say, and exit with the codes given there",
+    "rotation": "HTTPS works, and keys and tokens change without a restart",
+    "bounds": "Silent connections and surplus feeds are turned away",
+    "checker": "The checker fails on a corrupted record, and its set pieces reach the case they are for",
     "completion": "Every scenario reaches its end, and no replica exits by itself",
 }

@@ -54,17 +54,18 @@ def make(write, held):
         write.replaces.update((name, value) for value in gone)
 
 
-def may_be_absent(held):
-    """The one case that the interface leaves open: a delete, and concurrent edits of which nothing is left to show."""
-    fields = visible(held)
-    return set(fields) == {EXISTS} and any(write.op == "delete" and write.stamp > fields[EXISTS][0].stamp for write in held) and all(
-        any(other.latest and other.stamp > maker.stamp for other in held) for maker in fields[EXISTS])
+def is_a_ghost(held):
+    """The one case that the interface leaves open, and docs/formats.md settles: a delete, and concurrent edits that all
+    set values, none of which is left to show."""
+    makers = visible(held)[EXISTS]
+    return any(write.op == "delete" and write.stamp > makers[0].stamp for write in held) and all(
+        maker.sets() != [EXISTS] and any(other.latest and other.stamp > maker.stamp for other in held) for maker in makers)
 
 
 def record(held):
     """The body, the conflicts and the allowed tags, or None. A write that only removes may or may not count as visible."""
     fields = visible(held)
-    if not fields:
+    if not fields or set(fields) == {EXISTS} and is_a_ghost(held):
         return None
     makers = fields.pop(EXISTS)
     body = {name: values[0].body[name] for name, values in fields.items()}

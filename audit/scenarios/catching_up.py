@@ -139,6 +139,7 @@ def retention(trial):
         time.sleep(0.1)
     slow.links[depot].heal(160_000)
     time.sleep(14)
+    trial.check("checker", 0 < gained(slow, before)["writes"] < 20000, "the delta is not under way when its source is killed")
     slow.links[depot].reset()
     depot.kill()
     depot.start()

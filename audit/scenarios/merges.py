@@ -68,7 +68,7 @@ class Editors:
         for number in range(RECORDS):
             held, found = self.held[replica][number], shown.get(number)
             expected = model.record(held)
-            agree = not found and (not expected or model.may_be_absent(held))
+            agree = not found and not expected
             if found and expected:
                 conflicts = {name: {c["tag"]: c["value"] for c in values} for name, values in found["conflicts"].items()}
                 agree = (found["body"], conflicts) == expected[:2] and found["tag"] in expected[2]
