@@ -185,3 +185,19 @@ def interrupted_snapshots(trial):
     train.start()
     trial.converges("crashes during a snapshot")
     trial.equal("snapshot", witness.get("/v1/digest").json["records"], 120000 + written + 6, "records in the end")
+
+
+@scenario(seconds=40)
+def counters_after_a_snapshot(trial):
+    """Whoever has waited for a tag must find it counted, and in the newest map."""
+    depot = trial.fleet.depot("depot", *SHORT)
+    witness, train = (trial.fleet.train(name).dials(depot) for name in ("witness", "train"))
+    trial.fleet.start(depot, witness)
+    last = fill(depot, "c", 1000, trial.random)
+    until(lambda: has_left_the_log(depot, last), 30)
+    for _ in range(10):
+        train.start()
+        shown = until(lambda: (answer := train.get(f"/v1/clocks?wait_for={last}&timeout=0s")).status == 200 and answer, 60, pause=0)
+        counted = train.status()["received"]["snapshots"]
+        trial.equal("snapshot", (counted, last in shown.json["newest"]), (1, True), "snapshots, and the tag in the newest map")
+        train.lose_disk()
