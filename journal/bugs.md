@@ -34,3 +34,4 @@
 | In a chain of depots whose names made two trees of it, a backlog coming to one tree was not passed on to the other's trains, which said `current` | the independent check | heartbeats name the tree's root, and a depot grafts on a neighbour of another tree that lacks a backlog |
 | A map that had queued behind data got its full grace on arrival, so a lack was withdrawn some 20 ms too soon | the independent check | its grace runs from the heartbeat before it |
 | Readers held back by their own slow links kept their admission slots, so others queued at an idle depot and missed the 60 s | the simulator: seed 538385516137 at 9ee0c6d | a transfer that only trickled through its turn goes on without a slot, and lends another |
+| The rig gave replicas ports from 16,384 up. On machines whose ephemeral range starts there, an outgoing connection took the port of a killed replica, which then could not restart | two runs of `chaos.rig` that aborted | ports come from below 16,384 |

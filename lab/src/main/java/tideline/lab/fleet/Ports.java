@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
  * one while its replica is down.
  */
 public final class Ports {
-    private static final int FIRST = 16_384;
-    private static final int END = 32_768;
+    private static final int FIRST = 10_000;
+    private static final int END = 16_384;
 
     private static int next = ThreadLocalRandom.current().nextInt(FIRST, END);
 
