@@ -25,7 +25,9 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</test.jvm.options>
+    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading -XX:+UseSerialGC</test.jvm.options>
+    <!-- Most tests, and the replicas that they start, end before the optimising compiler could repay its work. -->
+    <test.jit>-XX:TieredStopAtLevel=1</test.jit>
   </properties>
 
   <dependencyManagement>
@@ -87,14 +89,15 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
-        <configuration><argLine>${test.jvm.options}</argLine></configuration>
+        <configuration><argLine>${test.jvm.options} ${test.jit}</argLine></configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>${test.jvm.options}</argLine>
+          <argLine>${test.jvm.options} ${test.jit}</argLine>
           <systemPropertyVariables><tideline.home>${maven.multiModuleProjectDirectory}</tideline.home></systemPropertyVariables>
+          <environmentVariables><TIDELINE_JAVA_OPTS>${test.jit}</TIDELINE_JAVA_OPTS></environmentVariables>
         </configuration>
         <executions>
           <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
@@ -118,7 +121,6 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <fork>true</fork>
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-classfile,-serial,-path</arg>
                 <arg>-Werror</arg>
@@ -127,6 +129,26 @@
                 <arg>--should-stop=ifError=FLOW</arg>
                 <!-- On purpose: records carry byte arrays, ordinals go on the wire, and instanceof binds a nullable. -->
                 <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=tideline -XepExcludedPaths:.*/src/test/.* -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:BadInstanceof:OFF</arg>
+              </compilerArgs>
+              <annotationProcessorPaths>
+                <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.53.0</version></path>
+                <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
+              </annotationProcessorPaths>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- Under an older JDK the compiler is another process, which needs the options in .mvn/jvm.config. -->
+      <id>older-jdk</id>
+      <activation><jdk>(,25)</jdk></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <compilerArgs combine.children="append">
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
                 <arg>-J-XX:+UseSerialGC</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
@@ -140,19 +162,16 @@
                 <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</arg>
                 <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.comp=ALL-UNNAMED</arg>
               </compilerArgs>
-              <annotationProcessorPaths>
-                <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.53.0</version></path>
-                <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
-              </annotationProcessorPaths>
             </configuration>
           </plugin>
         </plugins>
       </build>
     </profile>
     <profile>
-      <!-- The formatter parses with Maven's own JDK, so it can only run under 25. -->
-      <id>format</id>
+      <!-- The formatter, and the sharing out of tests, read our code with Maven's own JDK, so they need 25. -->
+      <id>jdk-25</id>
       <activation><jdk>[25,)</jdk><property><name>!quick</name></property></activation>
+      <properties><forkCount>2</forkCount></properties>
       <build>
         <plugins>
           <plugin>

@@ -28,6 +28,25 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default</id>
+            <configuration><excludedGroups>timeline</excludedGroups></configuration>
+          </execution>
+          <execution>
+            <!-- These strike by the wall clock, and would find their replicas still starting if they shared the cores. -->
+            <id>timeline</id>
+            <goals><goal>integration-test</goal><goal>verify</goal></goals>
+            <configuration>
+              <groups>timeline</groups>
+              <forkCount>1</forkCount>
+              <summaryFile>${project.build.directory}/failsafe-reports/timeline-summary.xml</summaryFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration><outputDirectory>${project.build.directory}/lib</outputDirectory></configuration>
       </plugin>

@@ -13,4 +13,14 @@
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
     <dependency><groupId>com.code-intelligence</groupId><artifactId>jazzer-junit</artifactId></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- With the optimising compiler, whose reordering may expose a race. -->
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration><argLine>${test.jvm.options}</argLine></configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

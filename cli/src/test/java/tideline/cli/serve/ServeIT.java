@@ -16,16 +16,25 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class ServeIT {
+    private static final String LAUNCHER = System.getProperty("tideline.home") + "/bin/tideline";
+
     private final List<Process> processes = new ArrayList<>();
 
     @TempDir
     Path dir;
+
+    /** As an installation does. Every replica that later tests start is the quicker for it. */
+    @BeforeAll
+    static void prepare() throws Exception {
+        assertEquals(0, new ProcessBuilder(LAUNCHER, "prepare").start().waitFor());
+    }
 
     @AfterEach
     void stop() throws InterruptedException {
@@ -59,8 +68,7 @@ class ServeIT {
     private Process serve(Path scratch) throws IOException {
         Path config =
                 Files.writeString(dir.resolve("conf"), "http = 127.0.0.1:0\nlisten = 127.0.0.1:0\ninsecure = false\n");
-        String launcher = System.getProperty("tideline.home") + "/bin/tideline";
-        var command = new ProcessBuilder(launcher, "serve", "--role", "depot", "--config", config.toString());
+        var command = new ProcessBuilder(LAUNCHER, "serve", "--role", "depot", "--config", config.toString());
         command.environment().put("TIDELINE_NAME", "depot-1");
         command.environment().put("TIDELINE_DATA", dir.resolve("data").toString());
         command.environment().put("TIDELINE_JAVA_OPTS", "-Djava.io.tmpdir=" + scratch);

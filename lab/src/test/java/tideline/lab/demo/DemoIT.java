@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tideline.lab.fleet.ReplicaSpec;
 
+@Tag("timeline")
 class DemoIT {
     @Test
     void oneTrainReturnsByDeltaAndOneBySnapshotAndNothingIsLeftBehind() throws Exception {

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.lab.Main;
 
+@Tag("timeline")
 class RigIT {
     @Test
     void realProcessesKeepThePromisesThroughEveryKindOfFault(@TempDir Path out) throws IOException {
