@@ -2,6 +2,7 @@
 
 Written by someone who wrote none of Tideline and did not read its tests, rig or simulator. It starts `bin/tideline serve`
 behind proxies of its own, and knows replicas only by their flags, ports and data folders. Source was read only to explain findings.
+A second such person judged the checks that had been replaced, added what the documents had come to claim, and made the last runs.
 
     audit/run                       # everything, with a fresh seed; a verdict for each claim; exit code 1 unless all held
     audit/run --seed N retention    # one scenario. The seed fixes the choices, though not the timing.
@@ -46,14 +47,19 @@ P1 to P5 are the promises, *I* is the interface, and the rest are pages in [docs
 | wait-for | A tag, `current`, `peer`; 503 and 202; 10 s by default (I) | One-way links; the peer is killed right after confirming |
 | status | Its fields, `unsent_writes`, one map entry a writer, `depot_cut_off` (I) | Known counts, across restarts |
 | feed | No gap or repeat, across restarts; `reset` otherwise (I, api) | Followed through faults; a cut log, a snapshot, another or an older disk |
-| retention | Cut within about a tenth; not unsent writes, nor a running catch-up; absence pins nothing; `--log-max-size` (I) | Timed at 10 s; a slow delta whose source is killed |
+| retention | Cut within about a tenth; not unsent writes, nor a running catch-up; absence pins nothing; `--log-max-size` (I); a lease is saved and lasts 60 s, and a depot keeps twice as long what no other has (protocol) | Timed at 10 s; a slow delta whose source is killed; one that is abandoned |
 | settings | Flag over variable over file; `exec`; loopback only; preferred depot; SIGTERM (I, security) | 18 starts that must fail, with a reason |
 | strangers | Other fleets, authorities, revocation, names, token levels, other sites' pages (security) | Each is tried |
-| damage, backup | A flipped bit is not served or passed on, and is mended; backup, restore, verify (runbook) | One flip in the log, one in the store |
+| damage, backup | A flipped bit is not served or passed on, and is mended; backup, restore, verify (runbook) | One flip in the log, one in the store; 16 bad bytes in a segment, the memo and the lineage; a train seeded from a backup |
+| commands | Exit codes, `--until-synced`, export and import (api, runbook) | Each is run, also on a one-way link |
+| rotation | HTTPS; new keys and tokens with no restart and no link dropped (security) | Serial numbers, 401s and the proxy's sockets |
+| bounds | 15 s for a silent peer, 20 s for a head, 256 feeds (security) | Each is reached |
 
-**Not checked.** Loss of power, so fsync itself: kill -9 leaves the page cache. Wall clocks that jump while running. Every figure for speed,
-size or scale, admission in a storm, and a depot's doubled retention: no fleet here has more than seven replicas. HTTPS, rotation of keys
-and tokens, and most bounds in security.md. The formats byte by byte. The status page's contents, the Java client and most CLI commands.
+**Not checked.** Loss of power, so fsync itself: kill -9 leaves the page cache. A failed fsync. Wall clocks that jump while running. Every
+figure for speed, size or scale, and admission in a storm: no fleet here has more than seven replicas. A lease's six minutes without
+progress. Damage to writes that no peer has, and `salvage`. Replacing the authority, expired certificates, and the other bounds in
+security.md. Installing, upgrades and the alerts. The formats byte by byte. The demo, the status page's contents and the Java client.
+The lasting split of an unnamed fleet without TLS, which docs/promises.md admits, is not provoked: only one such wipe is tried at a time.
 
 ## Findings
 
@@ -66,8 +72,9 @@ and tokens, and most bounds in security.md. The formats byte by byte. The status
 | 5 | Valid JSON nested more than 512 deep was refused. | `awkward_clients` | d72d1d8 | ef89c47 |
 | 6 | Each local write cost as much as its whole record: 10,000 patches that each added a field held up all other writes for 16 s, and on a million fields for over four minutes. | `wide_records` | d72d1d8 | 532feb8 |
 | 7 | **False `current` down a chain** for 12 to 20 ms as a depot finished a snapshot, so `wait_for=current` ended in 404. | `bursts_and_snapshots_down_a_chain` | 8671b98 | 05625ae |
-| 8 | **A train ran out of memory in a delta, and at every start after that.** 2,400 records of 1 MiB took 200 KB of log, and were decoded at once. | `large_records` | 8671b98 | **open** on 36184ae |
-| 9 | What was left of 1: the depot behind the slow link says `catching-up`, but the replicas that stream from it say **`current`**, for 5.6 s beyond the allowance. | `bursts_and_snapshots_down_a_chain` | 05625ae | **open** |
+| 8 | **A train ran out of memory in a delta, and at every start after that.** 2,400 records of 1 MiB took 200 KB of log, and were decoded at once. | `large_records` | 8671b98 | 32bd030 |
+| 9 | What was left of 1: the depot behind the slow link says `catching-up`, but the replicas that stream from it say **`current`**, for 5.6 s beyond the allowance. | `bursts_and_snapshots_down_a_chain` | 05625ae | 32bd030, 0afe2df |
+| 10 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map had the tag and `received.snapshots` counted it. The records were right. | `unusual_shapes`, then `counters_after_a_snapshot` | f013a46 | **open** |
 
 No run lost a write, showed a hole, or gave a wrong value or conflict.
 
@@ -85,6 +92,17 @@ minutes, and their checks weakened; the fix showed otherwise, and the first chec
 - An outage meant to stay within a 10 s retention lasted 21 s, because the checker was slow to make its records, and rightly ended in a
   snapshot. The same 4 MB are now made beforehand, in fewer records; the transfer still outlasts the retention and its source.
 
+The second checker judged these from the landed code and the account above, since the first versions were never committed.
+
+| replacement | judgement | what was done |
+|---|---|---|
+| The model | **Too loose.** It allowed two answers, also where a concurrent `{}` must keep the record alive. | One answer again: 404 only if every surviving edit set a value, as docs/formats.md now says. The tag of an empty record is still loose, as no document fixes it. |
+| The lease | Right, and it demands more than before. But nothing then showed that a lease left by a cut ever ends. | `abandoned_catch_up` times it, across a restart. |
+| Depots first | As strict: the first choice is still black-holed, and the second must win over a third that answers. | Nothing |
+| The outage | As strict, with the same bytes, rate and exact counts. But it took on trust that the delta was still running at the kill. | That is now asserted. |
+
+The checks for findings 3 and 4 demand refusal and convergence, with no exception left in them.
+
 ## Runs
 
 On a shared 32-core machine whose load average was between 25 and 900.
@@ -98,3 +116,7 @@ On a shared 32-core machine whose load average was between 25 and 900.
 | 05625ae | 8363990 | all 37, in 291 s | 8 again, and 9; one wrong check. The other 34 scenarios held. |
 | 05625ae | 305837177, 716678812 | `wiped_root`, `another_fleet`, `retention`, as they are now | held |
 | 36184ae | 585403631 | `large_records` | 8 again |
+| f013a46 | 822048673 | all 37, in 399 s | 8 and 9 are gone; **finding 10**. The other 36 scenarios held. |
+| f013a46 | 421803298 | six new ones, and both merges with the stricter model | held |
+| f013a46 | 121726361 | `counters_after_a_snapshot`, written for finding 10 | 10 again, in ten tries of ten |
+| 5e1a4e6 | 787958067 | all 44, in 288 s | **10 again**, in ten tries of ten. The other 43 scenarios held. |
