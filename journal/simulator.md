@@ -22,9 +22,25 @@ Each seed also draws its topology, its limits and which kinds of fault occur at 
 
 All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 simulated seconds and 0.2 s of a core.
 
-The first long run (9ee0c6d) was stopped after some 63,000 seeds, of which 7 failed, none on safety. Two missed the 60 s because
-slow readers kept their admission slots, which is fixed. Three did not recover under load on links slower than the load. In two,
-an unnamed fleet refused an old train after its depots had lost their disks again and again.
+**Of 100,000 fresh seeds on c1e0961, 99,990 were clean.** They start at 550953430330, and took 16 minutes on 20 threads:
+1.9 billion steps, and 2,032 simulated hours. None lost a write, showed a hole or said a false `current`. We left the ten as they fell:
+
+| seeds | what | example |
+|---|---|---|
+| 5 | While writes went on, a train on a link of about five messages a second was not current within a minute. That is more than we promise. | 550953450791 |
+| 4 | A fleet with no name and no TLS split for good, after both its depots were wiped or restored several times while wall clocks jumped. | 550953487087 |
+| 1 | A depot that had just installed a snapshot refused a possible delta. It costs a needless snapshot. | 550953529507 |
+
+| reached | times |
+|---|---|
+| verdicts: current, delta, unknown, ahead, below the cutoff | 1,800,948; 927,033; 1,432,215; 970,152; 770,294 |
+| snapshots installed, and resumed | 322,311; 9,001 |
+| leases broken; trains sent on by a busy depot | 16,013; 885 |
+| forks, and forks joined | 107,919; 57,681 |
+| power cuts inside a disk operation; failed fsyncs; writes refused | 196,047; 227,040; 192,686 |
+
+An earlier run (9ee0c6d) was stopped after some 63,000 seeds. Five failed in the first two ways. Two more missed the 60 s because
+slow readers kept their admission slots, which is fixed.
 
 `simulate --railway-day N` takes 7 trains in 24 through a 10-minute outage and then a nine-hour one, against six hours of log.
 The times are simulated, and the write rate is tiny, so they show the protocol's round trips and not its speed.
