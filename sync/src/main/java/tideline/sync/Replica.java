@@ -47,6 +47,7 @@ public final class Replica {
     private final Context context;
     private final Counters counters = new Counters();
     private final Waiters waiters = new Waiters();
+    private final Held logged;
     private final Held applied;
     private final Source source;
     private final Sink sink;
@@ -74,7 +75,7 @@ public final class Replica {
         standing = new Standing(context, fleet, salvager, memo == null || memo.restoring());
         memoKeeper = new MemoKeeper(context, memo, this::memo);
         applied = new Held(storage.lineage(), storage.store()::applied);
-        Held logged = new Held(storage.lineage(), context::newest);
+        logged = new Held(storage.lineage(), context::newest);
         links = new Links(
                 new Parts(context, host.random().nextLong(), fleet, source, sink, logged, applied),
                 standing,
@@ -110,7 +111,8 @@ public final class Replica {
 
     /** Returns the way to stop waiting, as do the next two. */
     public Runnable whenReadable(Tag tag, Runnable then) {
-        return waiters.await(() -> applied.covers(tag), then);
+        // A snapshot is readable a moment before the newest map has it, and a client may look at that next.
+        return waiters.await(() -> applied.covers(tag) && logged.covers(tag), then);
     }
 
     public Runnable whenCurrent(Runnable then) {

@@ -82,7 +82,9 @@ public final class Node {
     }
 
     boolean awaitReadable(Tag tag, Duration timeout, Request request) throws IOException {
-        return storage.store().applied().headTick(tag.clock()) >= tag.tick()
+        long readableTick = storage.store().applied().headTick(tag.clock());
+        long loggedTick = storage.log().extent().newest().headTick(tag.clock());
+        return Math.min(readableTick, loggedTick) >= tag.tick()
                 || awaitCondition(then -> replica.whenReadable(tag, then), timeout, request);
     }
 

@@ -84,6 +84,7 @@ public final class Installation {
                     context.changed();
                 };
                 if (outcome == StagedSnapshot.Outcome.DONE) {
+                    counters.snapshotsInstalled++;
                     committer.raise(staged.map(), () -> {
                         noteInstalled(staged.map(), peer);
                         finish.run();
@@ -131,7 +132,7 @@ public final class Installation {
     }
 
     private void noteInstalled(ClockMap installed, String peer) {
-        counters.snapshotsInstalled++;
+
         confirmations.confirm(confirmations.ownPartOf(installed));
         context.report(new Event.SnapshotInstalled(peer));
     }
