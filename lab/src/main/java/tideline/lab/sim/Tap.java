@@ -74,6 +74,8 @@ final class Tap {
     }
 
     private void checkVerdict(Verdict verdict) {
+        // The log may have been truncated earlier in this very step.
+        process.storageAudit().check();
         if (verdict.kind() == Verdict.Kind.BELOW_CUTOFF) {
             Violation.unless(
                     !requesterHolds.containsAll(process.storageAudit().belowCutoff()), "a possible delta was refused");
