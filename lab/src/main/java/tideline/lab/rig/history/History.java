@@ -32,6 +32,10 @@ public final class History {
             throw new IllegalArgumentException("expected the records of one run, and found those of " + runs.size());
         }
         this.run = runs.getFirst();
+        if (everyone(Joined.class).size() != run.hosts()) {
+            throw new IllegalArgumentException(
+                    "found the records of " + everyone(Joined.class).size() + " of " + run.hosts() + " hosts");
+        }
         this.scenario = ScenarioText.parse(run.scenarioText(), run.seed());
     }
 
