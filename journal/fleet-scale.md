@@ -42,6 +42,10 @@ expected to be short by about a third. It was far worse: 187 s to current at the
 
 What it did show is that overload costs only time: 7 million checks found no hole, no false `current` and no refusal.
 
+At 10,000 writes a second on the same machines the median fell to 6 s and every promise held, yet the p99 was 90 s. All 13
+late trains were on two saturated machines. With 11 returning trains to a machine, the p99 of 700 is simply the slowest
+machine, so a shared rig needs room to spare on its worst host and not on its average one.
+
 ## The collector decides how many replicas fit
 
 The same run, four machines each, trains that stayed connected, at 21,000 writes a second:
