@@ -28,7 +28,7 @@ All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 s
 | seeds | what | example |
 |---|---|---|
 | 5 | While writes went on, a train on a link of about five messages a second was not current within a minute. That is more than we promise. | 550953450791 |
-| 4 | A fleet with no name and no TLS split for good, after both its depots were wiped or restored several times while wall clocks jumped. | 550953487087 |
+| 4 | A fleet with no name and no TLS split for good, after both its depots were wiped or restored several times. Wall clocks jumped in all four, but seed 700853 does it without. | 550953487087 |
 | 1 | The check was wrong: it held a verdict against the cutoff from before a truncation in the same step. It now looks again first, and the seed is clean. | 550953529507 |
 
 | reached | times |
