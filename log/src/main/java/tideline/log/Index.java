@@ -85,10 +85,17 @@ record Index(List<Segment> sealed, long sealedBytes, Segment open, ClockMap olde
                 : new Index(sealed, sealedBytes, open, oldest.join(head.installed(), lineage), head.start());
     }
 
-    /** Binary search. The first segment if the test holds for none. */
+    /**
+     * The first segment if the test holds for none. It gallops back from the end before it bisects, because testing an
+     * old checkpoint walks the lineage back through every restart since.
+     */
     private Segment lastWhere(Predicate<Segment> test) {
-        int low = 0;
-        int high = sealed.size();
+        int low = sealed.size();
+        int high = low;
+        for (int step = 1; low > 0 && !test.test(get(low)); step *= 2) {
+            high = low - 1;
+            low = Math.max(0, low - step);
+        }
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
             if (test.test(get(middle))) {
