@@ -36,3 +36,4 @@
 | Readers held back by their own slow links kept their admission slots, so others queued at an idle depot and missed the 60 s | the simulator: seed 538385516137 at 9ee0c6d | a transfer that only trickled through its turn goes on without a slot, and lends another |
 | The rig gave replicas ports from 16,384 up. On machines whose ephemeral range starts there, an outgoing connection took the port of a killed replica, which then could not restart | two runs of `chaos.rig` that aborted | ports come from below 16,384 |
 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map and the counter moved | the second independent check | it waits for the newest map too |
+| With 2.4 million restarts still in the log, each handshake held the protocol thread for 1.1 s | `bench restarts` | the index is searched from its end: 27 ms |
