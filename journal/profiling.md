@@ -36,7 +36,7 @@ joining the small blocks at the end of its log once for every train: a third of 
 tail is the next thing to try.
 
 **A binary search is not cheap when a probe is.** With 1,000 restarts of every writer inside the log, a handshake took 1.1 s, 90% of it in
-`Log.find`: to compare a map with an old checkpoint is to walk the lineage back that far. Searching from the newest end would avoid it.
+`Log.find`: to compare a map with an old checkpoint is to walk the lineage back that far. Galloping back from the newest end (`0206224`) took it to 27 ms.
 
 **Measuring fairly.**
 - Live writes sent to the depot's API carry one tag, and would flatter the bytes of a live stream. `steady` feeds 2,400 writers over a link.
