@@ -2,7 +2,8 @@
 
 Written by someone who wrote none of Tideline and did not read its tests, rig or simulator. It starts `bin/tideline serve`
 behind proxies of its own, and knows replicas only by their flags, ports and data folders. Source was read only to explain findings.
-A second such person judged the checks that had been replaced, added what the documents had come to claim, and made the last runs.
+A second such person judged the checks that had been replaced, added what the documents had come to claim, and made the runs on f013a46 and 5e1a4e6.
+A third made the run on 758644e, with the checks unchanged.
 
     audit/run                       # everything, with a fresh seed; a verdict for each claim; exit code 1 unless all held
     audit/run --seed N retention    # one scenario. The seed fixes the choices, though not the timing.
@@ -74,7 +75,7 @@ The lasting split of an unnamed fleet without TLS, which docs/promises.md admits
 | 7 | **False `current` down a chain** for 12 to 20 ms as a depot finished a snapshot, so `wait_for=current` ended in 404. | `bursts_and_snapshots_down_a_chain` | 8671b98 | 05625ae |
 | 8 | **A train ran out of memory in a delta, and at every start after that.** 2,400 records of 1 MiB took 200 KB of log, and were decoded at once. | `large_records` | 8671b98 | 32bd030 |
 | 9 | What was left of 1: the depot behind the slow link says `catching-up`, but the replicas that stream from it say **`current`**, for 5.6 s beyond the allowance. | `bursts_and_snapshots_down_a_chain` | 05625ae | 32bd030, 0afe2df |
-| 10 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map had the tag and `received.snapshots` counted it. The records were right. | `unusual_shapes`, then `counters_after_a_snapshot` | f013a46 | **open** |
+| 10 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map had the tag and `received.snapshots` counted it. The records were right. | `unusual_shapes`, then `counters_after_a_snapshot` | f013a46 | 758644e |
 
 No run lost a write, showed a hole, or gave a wrong value or conflict.
 
@@ -120,3 +121,6 @@ On a shared 32-core machine whose load average was between 25 and 900.
 | f013a46 | 421803298 | six new ones, and both merges with the stricter model | held |
 | f013a46 | 121726361 | `counters_after_a_snapshot`, written for finding 10 | 10 again, in ten tries of ten |
 | 5e1a4e6 | 787958067 | all 44, in 288 s | **10 again**, in ten tries of ten. The other 43 scenarios held. |
+| 758644e | 36881319 | all 44, in 263 s | **10 is gone.** All 44 scenarios and all 34 claims held, in the only run made. |
+
+That run does not cover later commits, among them 0206224, which changes how the log's index is searched.
