@@ -122,5 +122,8 @@ On a shared 32-core machine whose load average was between 25 and 900.
 | f013a46 | 121726361 | `counters_after_a_snapshot`, written for finding 10 | 10 again, in ten tries of ten |
 | 5e1a4e6 | 787958067 | all 44, in 288 s | **10 again**, in ten tries of ten. The other 43 scenarios held. |
 | 758644e | 36881319 | all 44, in 263 s | **10 is gone.** All 44 scenarios and all 34 claims held, in the only run made. |
+| 136bdf5 | 586490052 | all 44, in 253 s | All 44 scenarios and all 34 claims held, in the only run made. |
 
-That run does not cover later commits, among them 0206224, which changes how the log's index is searched.
+The last run includes 0206224, the last change to shipped code. Its checker, who wrote none of Tideline, also judged the simulator's
+check that d4c9009 changed: **right, and as strict.** In seed 550953529507 the log was cut in the step that gave the verdict, and the
+requester lacked 55 writes below the new cutoff, so no delta was possible. The changed check still catches a planted needless refusal.
