@@ -21,6 +21,9 @@ final class Reducer {
     private final SmallSet<Slice> hidden = new SmallSet<>();
     private final SmallSet<Slot> overwritten = new SmallSet<>();
 
+    /** A bit for each name in those two sets, which spares most fields a search of them. */
+    private long sketches;
+
     /** A shortcut for readings, which mostly hide one another whole. */
     private @Nullable Slice lastHiddenNames;
 
@@ -64,45 +67,46 @@ final class Reducer {
     }
 
     private Version restOf(Version version, boolean hasOlder) {
-        if (!hasOlder
-                && hidden.isEmpty()
-                && overwritten.isEmpty()
-                && removals.list().isEmpty()) {
+        boolean isAimedAt = removals.areAimedAt(version.clock());
+        if (!hasOlder && !isAimedAt && sketches == 0) {
             return version;
         }
-        List<Cell> cells = version.cells();
-        List<Cell> rest = new ArrayList<>(cells.size());
-        boolean changed = false;
-        for (Cell cell : cells) {
-            if (hidden.contains(cell.name())) {
-                changed = true;
-            } else if (cell.value().isNone() || !isReplaced(version, cell.name())) {
-                rest.add(cell);
+        boolean isAllRemoved = isAimedAt && removals.reach(version, Slice.NONE);
+        Cells cell = new Cells(version);
+        while (cell.next()) {
+            boolean isContested = (sketches >>> cell.nameSketch() & 1) != 0;
+            if (isContested && hidden.contains(cell.name())) {
+                cell.drop();
+                continue;
+            }
+            boolean isReplaced = cell.hasValue()
+                    && (isAllRemoved
+                            || (isContested && overwritten.contains(new Slot(version.clock(), cell.name())))
+                            || (isAimedAt && removals.reach(version, cell.name())));
+            if (!isReplaced) {
+                cell.keep();
+            } else if (version.kind() == Version.LATEST) {
+                cell.blank();
             } else {
-                changed = true;
-                if (version.kind() == Version.LATEST) {
-                    rest.add(new Cell(cell.name(), Slice.NONE));
-                }
+                cell.drop();
+                continue;
+            }
+            if (hasOlder) {
+                standOverOlder(version, cell);
             }
         }
-        if (hasOlder) {
-            standOverOlder(version, rest);
-        }
-        return changed ? version.with(rest) : version;
-    }
-
-    private boolean isReplaced(Version version, Slice field) {
-        return (!overwritten.isEmpty() && overwritten.contains(new Slot(version.clock(), field)))
-                || removals.reach(version, Slice.NONE)
-                || removals.reach(version, field);
-    }
-
-    private void standOverOlder(Version version, List<Cell> cells) {
-        if (version.kind() == Version.KEEP) {
-            cells.forEach(cell -> overwritten.add(new Slot(version.clock(), cell.name())));
-        } else {
-            cells.forEach(cell -> hidden.add(cell.name()));
+        if (version.kind() != Version.KEEP) {
             lastHiddenNames = version.names();
+        }
+        return cell.rest();
+    }
+
+    private void standOverOlder(Version version, Cells cell) {
+        sketches |= 1L << cell.nameSketch();
+        if (version.kind() == Version.KEEP) {
+            overwritten.add(new Slot(version.clock(), cell.name()));
+        } else {
+            hidden.add(cell.name());
         }
     }
 }

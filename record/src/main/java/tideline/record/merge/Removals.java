@@ -1,8 +1,8 @@
 package tideline.record.merge;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A record's removals, sorted, less those that another one implies. */
 final class Removals {
@@ -33,18 +33,31 @@ final class Removals {
         return needed;
     }
 
+    boolean areAimedAt(long clock) {
+        return firstFrom(clock, Slice.NONE) instanceof Removal found && found.clock() == clock;
+    }
+
     /** Whether a version's value is gone from a field; or, given no field, from all of them. */
     boolean reach(Version version, Slice field) {
-        if (needed.isEmpty()) {
-            return false;
+        return firstFrom(version.clock(), field) instanceof Removal found
+                && found.clock() == version.clock()
+                && found.tick() >= version.tick()
+                && found.field().equals(field);
+    }
+
+    /** The first that does not sort before this clock and field. */
+    private @Nullable Removal firstFrom(long clock, Slice field) {
+        int low = 0;
+        for (int high = needed.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            Removal removal = needed.get(middle);
+            if (removal.clock() < clock
+                    || (removal.clock() == clock && removal.field().compareTo(field) < 0)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
         }
-        Removal probe = new Removal(version.clock(), Long.MAX_VALUE, 0, 0, field);
-        int place = Collections.binarySearch(needed, probe);
-        int at = place < 0 ? -1 - place : place;
-        if (at == needed.size()) {
-            return false;
-        }
-        Removal found = needed.get(at);
-        return found.clock() == version.clock() && found.field().equals(field) && found.tick() >= version.tick();
+        return low < needed.size() ? needed.get(low) : null;
     }
 }

@@ -27,6 +27,16 @@ record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
         in.skip(Math.max(0, (int) in.upTo(in.remaining()) - 1));
     }
 
+    /** Where the slice that starts here ends. Only for bytes that are known to be sound. */
+    static int endOf(byte[] bytes, int from) {
+        if (bytes[from] >= 0) {
+            return from + Math.max(1, bytes[from]);
+        }
+        ByteReader in = new ByteReader(bytes, from, bytes.length - from);
+        skip(in);
+        return in.position();
+    }
+
     static void write(byte[] content, ByteWriter out) {
         write(content, 0, content.length, out);
     }

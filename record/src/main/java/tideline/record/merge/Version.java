@@ -57,17 +57,8 @@ record Version(int kind, long stamp, long clock, long tick, Slice names, Slice v
         return cells;
     }
 
-    Version with(List<Cell> cells) {
-        ByteWriter out = new ByteWriter(names.size() + values.size());
-        for (Cell cell : cells) {
-            cell.name().writeTo(out);
-        }
-        int split = out.size();
-        for (Cell cell : cells) {
-            cell.value().writeTo(out);
-        }
-        byte[] bytes = out.buffer();
-        return new Version(kind, stamp, clock, tick, new Slice(bytes, 0, split), new Slice(bytes, split, out.size()));
+    Version with(Slice otherNames, Slice otherValues) {
+        return new Version(kind, stamp, clock, tick, otherNames, otherValues);
     }
 
     Tag tag() {

@@ -1,0 +1,97 @@
+package tideline.record.merge;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Steps through a version's fields, and puts together what is left if some are taken out. It makes no object for a
+ * field, and copies nothing until one changes. After each step, call one of {@link #keep}, {@link #blank} and {@link #drop}.
+ */
+final class Cells {
+    private final Version version;
+    private final byte[] names;
+    private final byte[] values;
+    private int nameFrom;
+    private int nameTo;
+    private int valueFrom;
+    private int valueTo;
+
+    /** The names that are left, and then from where the version's would end, the values. */
+    private byte @Nullable [] left;
+
+    private int leftNamesEnd;
+    private int leftValuesEnd;
+
+    Cells(Version version) {
+        this.version = version;
+        names = version.names().bytes();
+        values = version.values().bytes();
+        nameTo = version.names().from();
+        valueTo = version.values().from();
+    }
+
+    boolean next() {
+        if (nameTo == version.names().to()) {
+            return false;
+        }
+        nameFrom = nameTo;
+        nameTo = Slice.endOf(names, nameFrom);
+        valueFrom = valueTo;
+        valueTo = Slice.endOf(values, valueFrom);
+        return true;
+    }
+
+    Slice name() {
+        return new Slice(names, nameFrom, nameTo);
+    }
+
+    /** The same for equal names, and quick. */
+    int nameSketch() {
+        return 11 * (nameTo - nameFrom) + 5 * names[(nameFrom + nameTo) / 2] + names[nameTo - 1];
+    }
+
+    boolean hasValue() {
+        return values[valueFrom] != 0;
+    }
+
+    void keep() {
+        if (left != null) {
+            append(left, values, valueFrom, valueTo);
+        }
+    }
+
+    /** Keeps the name, with none for its value. */
+    void blank() {
+        append(startChanging(), Slice.NONE.bytes(), Slice.NONE.from(), Slice.NONE.to());
+    }
+
+    void drop() {
+        startChanging();
+    }
+
+    Version rest() {
+        return left == null
+                ? version
+                : version.with(
+                        new Slice(left, 0, leftNamesEnd),
+                        new Slice(left, version.names().size(), leftValuesEnd));
+    }
+
+    private byte[] startChanging() {
+        if (left == null) {
+            int split = version.names().size();
+            left = new byte[split + version.values().size()];
+            leftNamesEnd = nameFrom - version.names().from();
+            leftValuesEnd = split + valueFrom - version.values().from();
+            System.arraycopy(names, version.names().from(), left, 0, leftNamesEnd);
+            System.arraycopy(values, version.values().from(), left, split, leftValuesEnd - split);
+        }
+        return left;
+    }
+
+    private void append(byte[] into, byte[] value, int from, int to) {
+        System.arraycopy(names, nameFrom, into, leftNamesEnd, nameTo - nameFrom);
+        leftNamesEnd += nameTo - nameFrom;
+        System.arraycopy(value, from, into, leftValuesEnd, to - from);
+        leftValuesEnd += to - from;
+    }
+}
