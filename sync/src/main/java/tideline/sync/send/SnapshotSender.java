@@ -1,6 +1,7 @@
 package tideline.sync.send;
 
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.sync.Event;
 import tideline.sync.local.Context;
@@ -68,7 +69,10 @@ final class SnapshotSender implements Transfer {
             source.counters().snapshotsSent++;
         }
         context.report(new Event.SnapshotOffered(peer.name(), nextChunk));
-        peer.send(new Offer(request.stream(), chosen.id(), chosen.base(), chosen.map(), nextChunk));
+        peer.send(
+                nextChunk == 0
+                        ? new Offer(request.stream(), chosen.id(), chosen.base(), chosen.map(), 0)
+                        : new Offer(request.stream(), chosen.id(), ClockMap.EMPTY, ClockMap.EMPTY, nextChunk));
         pump();
     }
 

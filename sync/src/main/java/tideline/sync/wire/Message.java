@@ -97,7 +97,7 @@ public sealed interface Message {
      */
     record Writes(long stream, long through, boolean backlog, List<byte[]> blocks) implements ToRequester {}
 
-    /** A snapshot of {@code map} that leaves out {@code base}. Its chunks follow, from {@code firstChunk}. */
+    /** A snapshot of {@code map} that leaves out {@code base}. Its chunks follow, from {@code firstChunk}. Unless that is 0 the requester has seen both maps, and they are left empty. */
     record Offer(long stream, long snapshotId, ClockMap base, ClockMap map, long firstChunk) implements ToRequester {}
 
     /** @param total how many chunks there are, or 0 while the snapshot is still being made */
