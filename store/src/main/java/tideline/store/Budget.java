@@ -7,7 +7,7 @@ import tideline.store.work.Workers;
  *
  * @param flushBytes a flush starts when the fresh runs reach this
  * @param backlogBytes remote writes wait for a flush while all runs exceed this, and local writes at twice this
- * @param pageBytes how much of a snapshot goes into one chunk, before compression
+ * @param pageBytes how much of a snapshot goes into one page, before compression
  */
 record Budget(long flushBytes, long backlogBytes, int pageBytes) {
     private static final long MIB = 1 << 20;
@@ -25,6 +25,11 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
     /** Each needs some tens of megabytes, and a quarter of the cores are left for catch-ups and compaction. */
     int snapshotThreads() {
         return Math.clamp(backlogBytes / (20 * MIB), 1, Math.max(1, Workers.CORES * 3 / 4));
+    }
+
+    /** Every core, since a replica that needs a snapshot has nothing better to do. */
+    int installThreads() {
+        return Math.clamp(backlogBytes / (20 * MIB), 1, Workers.CORES);
     }
 
     /** Small enough that one batch cannot take the runs to where local writes would wait. */

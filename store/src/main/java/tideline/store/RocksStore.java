@@ -134,7 +134,7 @@ public final class RocksStore implements Store {
                 map,
                 lineage,
                 staging,
-                budget.snapshotThreads(),
+                budget.installThreads(),
                 stamp -> tiers.install(staging, new Applied(map, stamp)));
     }
 

@@ -8,7 +8,7 @@ public interface SnapshotReader extends AutoCloseable {
     /** The applied map at that instant. */
     ClockMap map();
 
-    /** The next chunk, compressed, checksummed and about a megabyte at most, or null after the last. May block. */
+    /** The next chunk, compressed, checksummed and a quarter of a megabyte at most, or null after the last. May block. */
     byte @Nullable [] nextChunk();
 
     @Override

@@ -42,6 +42,10 @@ public final class ColumnReader implements AutoCloseable {
         texts.origins = new Origins(writers, writerOfRow, millisOfRow);
     }
 
+    public long[] numbers(int count) {
+        return unpacker.numbers(count);
+    }
+
     /** Numbers from 0 up to but not including a bound. */
     public int[] below(int bound, int count) {
         return unpacker.below(bound, count);

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
-import tideline.clock.Coverage;
+import tideline.clock.Horizon;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -57,7 +57,7 @@ public final class Entries {
         List<Version> versions = new ArrayList<>();
         List<Removal> all = new ArrayList<>();
         read(bytes, offset, length, versions, all);
-        Removals removals = new Removals(all);
+        Removals removals = all.isEmpty() ? Removals.NONE : new Removals(all);
         for (Version version : Reducer.reduce(versions, removals)) {
             version.writeTo(out);
         }
@@ -67,11 +67,10 @@ public final class Entries {
     }
 
     /** Appends those of the entries that a replica needs if it already holds some writes. */
-    public static void appendLacking(byte[] bytes, int offset, int length, Coverage held, ByteWriter out) {
-        for (ByteReader in = new ByteReader(bytes, offset, length); in.remaining() > 0; ) {
-            int from = in.position();
-            if (!Entry.read(bytes, in).isKnownTo(held)) {
-                out.raw(bytes, from, in.position() - from);
+    public static void appendLacking(byte[] bytes, int offset, int length, Horizon held, ByteWriter out) {
+        for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
+            if (!entry.isKnownTo(held)) {
+                out.raw(bytes, entry.from, entry.end - entry.from);
             }
         }
     }

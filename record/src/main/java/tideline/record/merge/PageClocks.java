@@ -1,41 +1,42 @@
 package tideline.record.merge;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Comparator;
 import tideline.clock.ByteReader;
-import tideline.clock.Coverage;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
 import tideline.clock.LongTable;
-import tideline.clock.MalformedException;
-import tideline.record.block.ColumnReader;
-import tideline.record.block.ColumnWriter;
+import tideline.clock.Tag;
+import tideline.record.block.Longs;
 
-/** The clocks that a {@link Page} mentions, so that its columns can give a small number for each. */
+/**
+ * Gives each clock of a page a small number. The heads of the snapshot's map come first, busiest first. Both ends have
+ * those already, so a page lists only the others.
+ */
 final class PageClocks {
-    private final List<Long> ids = new ArrayList<>();
-    private final LongTable numbersFromOne = new LongTable(1024);
+    private final long[] headTicks;
+    private final Longs ids;
+    private final LongTable numbersFromOne;
 
-    /** How far the snapshot claims to hold each. Only for a page that is being read. */
-    private long[] lastTicks = {};
+    PageClocks(ClockMap map) {
+        headTicks = new long[map.size()];
+        ids = new Longs(map.size());
+        numbersFromOne = new LongTable(map.size());
+        map.heads().stream()
+                .sorted(Comparator.comparingLong(Tag::tick).reversed())
+                .forEach(head -> headTicks[numberOf(head.clock())] = head.tick());
+    }
 
-    static PageClocks of(List<Version> versions, List<Removal> removals) {
-        PageClocks clocks = new PageClocks();
-        versions.forEach(version -> clocks.numberOf(version.clock()));
-        for (Removal removal : removals) {
-            clocks.numberOf(removal.clock());
-            clocks.numberOf(removal.removerClock());
+    static PageClocks readFrom(ByteReader in, ClockMap map) {
+        PageClocks clocks = new PageClocks(map);
+        in.list(ByteReader::fixedLong).forEach(clocks::numberOf);
+        return clocks;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varLong(size() - headTicks.length);
+        for (int number = headTicks.length; number < size(); number++) {
+            out.fixedLong(id(number));
         }
-        return clocks;
-    }
-
-    static PageClocks readFrom(ColumnReader in, Coverage claimed) {
-        PageClocks clocks = new PageClocks();
-        clocks.ids.addAll(in.plain().list(ByteReader::fixedLong));
-        clocks.lastTicks = Page.column(clocks.ids, claimed::tickOf);
-        return clocks;
-    }
-
-    void writeTo(ColumnWriter out) {
-        out.plain().list(ids, (id, plain) -> plain.fixedLong(id));
     }
 
     int size() {
@@ -43,20 +44,21 @@ final class PageClocks {
     }
 
     int numberOf(long id) {
-        if (numbersFromOne.get(id) == 0) {
-            ids.add(id);
-            numbersFromOne.raise(id, ids.size());
+        long known = numbersFromOne.get(id);
+        if (known > 0) {
+            return (int) known - 1;
         }
-        return (int) numbersFromOne.get(id) - 1;
+        ids.add(id);
+        numbersFromOne.raise(id, size());
+        return size() - 1;
     }
 
     long id(int number) {
         return ids.get(number);
     }
 
-    /** Returns the tick, if the snapshot claims that write. */
-    long claimed(int number, long tick) {
-        MalformedException.unless(tick > 0 && tick <= lastTicks[number], "an entry is beyond the snapshot's map");
-        return tick;
+    /** Counts a head's ticks back from its last, since a trimmed snapshot has only the late ones. Its own inverse. */
+    long mirror(int number, long tick) {
+        return number < headTicks.length ? headTicks[number] - tick : tick;
     }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.Coverage;
+import tideline.clock.Horizon;
 import tideline.clock.LongTable;
 import tideline.clock.Tag;
 import tideline.record.Field;
@@ -48,7 +49,7 @@ public record RecordState(byte[] bytes) {
     /** The part that a replica which holds these writes still needs, to know all that this state does. */
     public RecordState lacking(Coverage held) {
         ByteWriter out = new ByteWriter();
-        Entries.appendLacking(bytes, 0, bytes.length, held, out);
+        Entries.appendLacking(bytes, 0, bytes.length, new Horizon(held), out);
         return new RecordState(out.toBytes());
     }
 

@@ -2,7 +2,6 @@ package tideline.record.merge;
 
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
-import tideline.clock.Coverage;
 
 /**
  * Says that a clock's values are gone, up to and including a tick. A record needs at most one for each clock and
@@ -18,6 +17,9 @@ import tideline.clock.Coverage;
 record Removal(long clock, long tick, long removerClock, long removerTick, Slice field)
         implements Entry, Comparable<Removal> {
     static final int KIND = 3;
+
+    /** Not counting its field. */
+    static final int LEAST_BYTES = 19;
 
     static Removal read(byte[] bytes, ByteReader in) {
         return readRest(in.fixedLong(), in.varLong(), bytes, in);
@@ -37,11 +39,6 @@ record Removal(long clock, long tick, long removerClock, long removerTick, Slice
     void writeTo(ByteWriter out) {
         out.oneByte(KIND).fixedLong(clock).varLong(tick).fixedLong(removerClock).varLong(removerTick);
         field.writeTo(out);
-    }
-
-    @Override
-    public boolean isKnownTo(Coverage held) {
-        return held.covers(removerClock, removerTick);
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
-import tideline.clock.Coverage;
 import tideline.clock.Tag;
 
 /**
@@ -63,11 +62,6 @@ record Version(int kind, long stamp, long clock, long tick, Slice names, Slice v
 
     Tag tag() {
         return new Tag(clock, tick);
-    }
-
-    @Override
-    public boolean isKnownTo(Coverage held) {
-        return held.covers(clock, tick);
     }
 
     @Override

@@ -14,7 +14,7 @@ import tideline.clock.MalformedException;
  * @param number counts from 0, so that none is lost or repeated
  */
 record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     enum Kind {
         /** The highest stamp, and the map. */
@@ -23,6 +23,8 @@ record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
         ROWS,
         /** Rows of which the first has the same key as the last of the chunk before. */
         MORE_OF_A_ROW,
+        /** Goes in front of the next chunk's payload. */
+        PART,
         END
     }
 

@@ -1,6 +1,7 @@
 package tideline.store.snapshot;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -21,6 +22,12 @@ import tideline.store.work.Workers;
 public final class ChunkMaker implements SnapshotReader {
     private static final int CLOCKS_PER_CHUNK = 10_000;
 
+    /** A cut loses the chunk in flight, so each is a small share of all before it, though not so small as to be slow. */
+    private static final int SHARE = 256;
+
+    private static final int LEAST_CHUNK_BYTES = 16 << 10;
+    private static final int MOST_CHUNK_BYTES = 256 << 10;
+
     private final RowSource source;
     private final Coverage base;
     private final int pageBytes;
@@ -31,6 +38,8 @@ public final class ChunkMaker implements SnapshotReader {
     private final Queue<CompletableFuture<List<Packed>>> started = new ArrayDeque<>();
     private final Queue<Packed> ready = new ArrayDeque<>();
     private long chunks;
+    private long takenBytes;
+    private int takenOfFirst;
     private boolean ended;
 
     /** Takes over the source. */
@@ -59,9 +68,9 @@ public final class ChunkMaker implements SnapshotReader {
 
     @Override
     public byte @Nullable [] nextChunk() {
-        while (ranges.hasNext() && started.size() <= threads) {
+        while (ranges.hasNext() && started.size() < 2 * threads) {
             KeyRange range = ranges.next();
-            Pager pager = new Pager(base.copy(), pageBytes);
+            Pager pager = new Pager(base.copy(), map(), pageBytes);
             started.add(workers.supply(() -> pack(range, pager)));
         }
         if (ready.isEmpty() && !started.isEmpty()) {
@@ -73,14 +82,27 @@ public final class ChunkMaker implements SnapshotReader {
             ready.add(new Packed(Kind.END, new byte[0]));
             ended = true;
         }
-        Packed next = ready.poll();
-        return next == null ? null : new Chunk(next.kind(), snapshot, chunks++, next.payload()).toBytes();
+        return ready.isEmpty() ? null : nextPieceOf(ready.element()).toBytes();
     }
 
     @Override
     public void close() {
         workers.close();
         source.close();
+    }
+
+    private Chunk nextPieceOf(Packed first) {
+        int from = takenOfFirst;
+        int to = Math.min(
+                first.payload().length, from + Math.clamp(takenBytes / SHARE, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES));
+        boolean isLast = to == first.payload().length;
+        takenBytes += to - from;
+        takenOfFirst = isLast ? 0 : to;
+        return new Chunk(
+                isLast ? ready.remove().kind() : Kind.PART,
+                snapshot,
+                chunks++,
+                Arrays.copyOfRange(first.payload(), from, to));
     }
 
     private List<Packed> pack(KeyRange range, Pager pager) {

@@ -9,13 +9,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
-import tideline.record.merge.Page;
+import tideline.record.block.Block;
+import tideline.record.merge.PageReader;
 import tideline.store.SnapshotInstaller;
 import tideline.store.rocks.Staging;
 import tideline.store.snapshot.Chunk.Kind;
@@ -33,10 +35,12 @@ public final class ChunkTaker implements SnapshotInstaller {
     private final Workers workers;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private final List<byte[]> pages = new ArrayList<>();
+    private final ByteWriter parts = new ByteWriter();
     private long pagesBytes;
     private long snapshot;
     private long chunks;
     private long highestStamp;
+    private boolean started;
     private boolean ended;
     private boolean closed;
 
@@ -59,18 +63,16 @@ public final class ChunkTaker implements SnapshotInstaller {
     @Override
     public void add(byte[] bytes) {
         // First, so that a full disk leaves this chunk to be offered again.
-        awaitJobs(threads);
+        awaitJobs(2 * threads);
         Chunk chunk = Chunk.parse(bytes);
         MalformedException.unless(
-                !ended
-                        && chunk.number() == chunks
-                        && (chunk.kind() == Kind.START ? chunks == 0 : chunks > 0 && chunk.snapshot() == snapshot),
+                !ended && chunk.number() == chunks && (chunks == 0 || chunk.snapshot() == snapshot),
                 "chunk is out of place");
-        switch (chunk.kind()) {
-            case START -> start(new ByteReader(chunk.payload()));
-            case CLOCKS -> new ByteReader(chunk.payload()).list(Clock::readFrom).forEach(lineage::add);
-            case ROWS, MORE_OF_A_ROW -> addPage(chunk);
-            case END -> end();
+        parts.raw(chunk.payload());
+        MalformedException.unless(parts.size() <= Block.MAX_BYTES, "too many parts");
+        if (chunk.kind() != Kind.PART) {
+            take(chunk.kind(), parts.toBytes());
+            parts.clear();
         }
         snapshot = chunk.snapshot();
         chunks++;
@@ -92,19 +94,31 @@ public final class ChunkTaker implements SnapshotInstaller {
         }
     }
 
-    private void addPage(Chunk chunk) {
+    private void take(Kind kind, byte[] payload) {
+        MalformedException.unless(started != (kind == Kind.START), "chunk is out of place");
+        switch (kind) {
+            case START -> start(new ByteReader(payload));
+            case CLOCKS -> new ByteReader(payload).list(Clock::readFrom).forEach(lineage::add);
+            case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
+            case PART -> throw new IllegalArgumentException("a part means nothing alone");
+            case END -> end();
+        }
+    }
+
+    private void addPage(Kind kind, byte[] page) {
         // One file cannot hold a key twice. Two files can, and the merge operator puts the row together again.
-        if (chunk.kind() == Kind.MORE_OF_A_ROW || pagesBytes >= FILE_PAYLOAD_BYTES) {
+        if (kind == Kind.MORE_OF_A_ROW || pagesBytes >= FILE_PAYLOAD_BYTES) {
             startFile();
         }
-        pages.add(chunk.payload());
-        pagesBytes += chunk.payload().length;
+        pages.add(page);
+        pagesBytes += page.length;
     }
 
     private void start(ByteReader in) {
         highestStamp = in.fixedLong();
         MalformedException.unless(Stamps.isLegal(highestStamp), "illegal stamp");
         MalformedException.unless(ClockMap.readFrom(in).equals(map), "the chunks are another snapshot's");
+        started = true;
     }
 
     private void end() {
@@ -122,8 +136,8 @@ public final class ChunkTaker implements SnapshotInstaller {
 
     private Job startJob(List<byte[]> packed) {
         Coverage claimed = new Coverage(lineage, map);
-        Iterator<Page> unpacked = packed.stream()
-                .map(page -> Page.unpack(page, claimed, highestStamp))
+        Iterator<PageReader> unpacked = packed.stream()
+                .map(page -> new PageReader(page, map, claimed, highestStamp))
                 .iterator();
         return new Job(packed, workers.run(() -> staging.write(new CheckedRows(unpacked))));
     }

@@ -3,9 +3,11 @@ package tideline.store.snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Horizon;
 import tideline.record.merge.Entries;
-import tideline.record.merge.Page;
+import tideline.record.merge.PageWriter;
 import tideline.store.run.Cursor;
 import tideline.store.snapshot.Chunk.Kind;
 
@@ -13,15 +15,19 @@ import tideline.store.snapshot.Chunk.Kind;
 final class Pager {
     record Packed(Kind kind, byte[] payload) {}
 
-    private final Coverage base;
+    private final Horizon base;
+    private final ClockMap map;
     private final int pageBytes;
     private final List<Packed> packed = new ArrayList<>();
     private final ByteWriter lacking = new ByteWriter();
-    private Page page = new Page(0);
+    private final ByteWriter text = new ByteWriter();
+    private PageWriter page;
     private Kind kind = Kind.ROWS;
 
-    Pager(Coverage base, int pageBytes) {
-        this.base = base;
+    Pager(Coverage base, ClockMap map, int pageBytes) {
+        this.map = map;
+        this.page = new PageWriter(map, text);
+        this.base = new Horizon(base);
         this.pageBytes = pageBytes;
     }
 
@@ -31,7 +37,7 @@ final class Pager {
         for (int from = 0; from < lacking.size(); ) {
             if (page.sizeBytes() >= pageBytes) {
                 packed.add(new Packed(kind, page.pack()));
-                page = new Page(pageBytes + pageBytes / 16);
+                page = new PageWriter(map, text);
                 kind = from == 0 ? Kind.ROWS : Kind.MORE_OF_A_ROW;
             }
             int size = Entries.firstEntries(lacking.buffer(), from, lacking.size() - from, pageBytes);

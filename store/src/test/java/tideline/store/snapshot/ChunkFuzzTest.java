@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -22,7 +23,8 @@ import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.merge.Origin;
-import tideline.record.merge.Page;
+import tideline.record.merge.PageReader;
+import tideline.record.merge.PageWriter;
 import tideline.record.merge.RecordState;
 import tideline.store.RandomEdits;
 import tideline.store.run.Keys;
@@ -40,7 +42,7 @@ class ChunkFuzzTest {
     @FuzzTest(maxDuration = "60s")
     void aPageIsRefusedOrWhollySound(byte[] packed) {
         List<RecordState> states = new ArrayList<>();
-        Page again = new Page(0);
+        PageWriter again = new PageWriter(MAP, new ByteWriter());
         try {
             CheckedRows rows = new CheckedRows(
                     List.of(unpack(packed == null ? new byte[0] : packed)).iterator());
@@ -79,8 +81,8 @@ class ChunkFuzzTest {
         }
     }
 
-    private static Page unpack(byte[] packed) {
-        return Page.unpack(packed, new Coverage(new Lineage(), MAP), 1L << 40);
+    private static PageReader unpack(byte[] packed) {
+        return new PageReader(packed, MAP, new Coverage(new Lineage(), MAP), 1L << 40);
     }
 
     private static byte[] pageOf(int writes) {
@@ -97,7 +99,7 @@ class ChunkFuzzTest {
                     held.merge(RecordState.of(origin.prepare(edit, new Tag(tick % 3, tick), 0, tick)
                             .getFirst())));
         }
-        Page page = new Page(0);
+        PageWriter page = new PageWriter(MAP, new ByteWriter());
         states.forEach((key, state) -> page.add(key, 0, key.length, state.bytes(), 0, state.bytes().length));
         return page.pack();
     }

@@ -1,0 +1,97 @@
+package tideline.record.merge;
+
+import java.util.Arrays;
+
+/**
+ * The tags that a page has mentioned lately, from which both of its ends predict the next. A writer tends to work
+ * through neighbouring records, so its clock recurs from row to row, a little further on each time. And within a row,
+ * the write that removed one value is mostly the one that set the next.
+ */
+final class Mentions {
+    static final int RECENT_CLOCKS = 16;
+    static final int TAGS_OF_ROW = 16;
+
+    /** A clock that is met once is no rival to those that have been met twice. */
+    private static final int NEWCOMERS_PLACE = 4;
+
+    /** The latest first. At the start all are clock 0, at tick 0. */
+    private final int[] recentClocks = new int[RECENT_CLOCKS];
+
+    private long[] lastTicks = new long[1];
+    private long[] lastStamps = new long[1];
+
+    /** Rings, which hold the row's last few distinct tags. */
+    private final int[] rowClocks = new int[TAGS_OF_ROW];
+
+    private final long[] rowTicks = new long[TAGS_OF_ROW];
+    private int rowSize;
+
+    void startRow() {
+        rowSize = 0;
+    }
+
+    int tagsOfRow() {
+        return Math.min(rowSize, TAGS_OF_ROW);
+    }
+
+    /** How many other tags the row has mentioned since this one, or -1. */
+    int backTo(int clock, long tick) {
+        for (int back = 0; back < tagsOfRow(); back++) {
+            if (tickBack(back) == tick && clockBack(back) == clock) {
+                return back;
+            }
+        }
+        return -1;
+    }
+
+    int clockBack(int back) {
+        return rowClocks[(rowSize - 1 - back) & (TAGS_OF_ROW - 1)];
+    }
+
+    long tickBack(int back) {
+        return rowTicks[(rowSize - 1 - back) & (TAGS_OF_ROW - 1)];
+    }
+
+    /** Among the recent clocks, or -1. */
+    int placeOf(int clock) {
+        for (int place = 0; place < RECENT_CLOCKS; place++) {
+            if (recentClocks[place] == clock) {
+                return place;
+            }
+        }
+        return -1;
+    }
+
+    int clockAt(int place) {
+        return recentClocks[place];
+    }
+
+    long lastTick(int clock) {
+        return lastTicks[clock];
+    }
+
+    /** 0 if it has had no version yet. */
+    long lastStamp(int clock) {
+        return lastStamps[clock];
+    }
+
+    /** @param place where the clock was said to be among the recent ones, or -1 */
+    void note(int place, int clock, long tick) {
+        int to = place < 0 ? NEWCOMERS_PLACE : 0;
+        for (int at = place < 0 ? RECENT_CLOCKS - 1 : place; at > to; at--) {
+            recentClocks[at] = recentClocks[at - 1];
+        }
+        recentClocks[to] = clock;
+        if (clock >= lastTicks.length) {
+            lastTicks = Arrays.copyOf(lastTicks, 2 * clock);
+            lastStamps = Arrays.copyOf(lastStamps, 2 * clock);
+        }
+        lastTicks[clock] = tick;
+        rowClocks[rowSize & (TAGS_OF_ROW - 1)] = clock;
+        rowTicks[rowSize++ & (TAGS_OF_ROW - 1)] = tick;
+    }
+
+    void noteStamp(int clock, long stamp) {
+        lastStamps[clock] = stamp;
+    }
+}

@@ -1,0 +1,128 @@
+package tideline.record.merge;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.record.block.ColumnWriter;
+import tideline.record.block.Longs;
+
+/**
+ * Packs some records' keys and entries, as a snapshot carries them. A page is columns: the {@link PageClocks}, the keys,
+ * how many entries each has, the {@link EntryShape}s and which one each entry has, the {@link TagColumns}, and the
+ * {@link ValueColumns} of each shape.
+ */
+public final class PageWriter {
+    private record Group(int number, EntryShape shape, ValueColumns values) {}
+
+    private final ByteWriter text;
+    private final PageClocks clocks;
+    private final Mentions mentions = new Mentions();
+    private final TagColumns[] tags;
+    private final Longs keys = new Longs(0);
+    private final Longs entryCounts = new Longs(0);
+    private final Longs shapeNumbers = new Longs(0);
+    private final Map<EntryShape, Group> groups = new LinkedHashMap<>();
+
+    /** Indexed by the size of the names, which tells most shapes apart without reading them. */
+    private final @Nullable Group[] lastGroups = new Group[128];
+
+    private final ByteWriter fields = new ByteWriter();
+    private int sizeBytes;
+
+    /**
+     * @param map the snapshot's
+     * @param text a buffer to overwrite, which is free again once the page is packed
+     */
+    public PageWriter(ClockMap map, ByteWriter text) {
+        this.text = text;
+        this.clocks = new PageClocks(map);
+        this.tags = TagColumns.forEachPart(clocks, mentions);
+        text.clear();
+    }
+
+    public void add(byte[] key, int keyOffset, int keySize, byte[] state, int stateOffset, int stateSize) {
+        keys.add(ColumnWriter.slice(text.size(), keySize));
+        text.raw(key, keyOffset, keySize);
+        mentions.startRow();
+        EntryScanner entry = new EntryScanner(state, stateOffset, stateSize);
+        int count = 0;
+        for (boolean more = entry.next(); more; count++) {
+            more = entry.isRemoval() ? addRemovals(entry) : addVersion(entry);
+        }
+        entryCounts.add(count);
+        sizeBytes += keySize + stateSize;
+    }
+
+    /** Of all that was added. */
+    public int sizeBytes() {
+        return sizeBytes;
+    }
+
+    public byte[] pack() {
+        text.raw(new byte[ColumnWriter.SLACK]);
+        return ColumnWriter.pack(text.buffer(), out -> {
+            clocks.writeTo(out.plain());
+            int rows = keys.size();
+            out.plain().varLong(rows);
+            out.origins(1, new int[rows], new long[rows]);
+            out.texts(keys.toArray(), ValueColumns.upTo(rows));
+            out.numbers(entryCounts.toArray());
+            out.plain().list(groups.keySet(), EntryShape::writeTo);
+            out.numbers(shapeNumbers.toArray());
+            Arrays.stream(tags).forEach(part -> part.writeTo(out));
+            groups.values().forEach(group -> group.values().writeTo(out, clocks.size()));
+        });
+    }
+
+    /** Steps past the version, and returns whether an entry follows. */
+    private boolean addVersion(EntryScanner version) {
+        int clock = clocks.numberOf(version.clock);
+        tags[version.kind].putStamped(clock, version.tick, version.stamp);
+        ValueColumns values = addShape(version.kind, version.bytes, version.namesFrom, version.valuesFrom);
+        values.addOrigin(clock, version.stamp);
+        int valuesFrom = text.size();
+        text.raw(version.bytes, version.valuesFrom, version.end - version.valuesFrom);
+        values.addValues(text.buffer(), valuesFrom, text.size());
+        return version.next();
+    }
+
+    /** Steps past all the removals that differ from this one only in their field. */
+    private boolean addRemovals(EntryScanner removal) {
+        long clock = removal.clock;
+        long tick = removal.tick;
+        long removerClock = removal.removerClock;
+        long removerTick = removal.removerTick;
+        tags[Removal.KIND].put(clocks.numberOf(clock), tick);
+        tags[TagColumns.REMOVERS].put(clocks.numberOf(removerClock), removerTick);
+        fields.clear();
+        boolean more;
+        do {
+            fields.raw(removal.bytes, removal.namesFrom, removal.end - removal.namesFrom);
+            more = removal.next();
+        } while (more
+                && removal.isRemoval()
+                && removal.clock == clock
+                && removal.tick == tick
+                && removal.removerClock == removerClock
+                && removal.removerTick == removerTick);
+        addShape(Removal.KIND, fields.buffer(), 0, fields.size());
+        return more;
+    }
+
+    private ValueColumns addShape(int kind, byte[] bytes, int namesFrom, int namesTo) {
+        int slot = (4 * (namesTo - namesFrom) + kind) % lastGroups.length;
+        Group group = lastGroups[slot];
+        if (group == null || !group.shape().is(kind, bytes, namesFrom, namesTo)) {
+            byte[] names = Arrays.copyOfRange(bytes, namesFrom, namesTo);
+            group = groups.computeIfAbsent(
+                    new EntryShape(kind, new Slice(names, 0, names.length)),
+                    shape -> new Group(groups.size(), shape, new ValueColumns(shape)));
+            lastGroups[slot] = group;
+        }
+        shapeNumbers.add(group.number());
+        return group.values();
+    }
+}
