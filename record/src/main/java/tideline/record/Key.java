@@ -7,10 +7,13 @@ public record Key(String collection, String id) {
 
     /** Whether a name matches {@code [a-z][a-z0-9_-]{0,63}}. */
     public static boolean isCollection(String name) {
-        return !name.isEmpty()
-                && name.length() <= MAX_COLLECTION_BYTES
-                && isLetter(name.charAt(0))
-                && name.chars().allMatch(c -> isLetter(c) || (c >= '0' && c <= '9') || c == '_' || c == '-');
+        for (int i = 1; i < name.length(); i++) {
+            char c = name.charAt(i);
+            if (!isLetter(c) && (c < '0' || c > '9') && c != '_' && c != '-') {
+                return false;
+            }
+        }
+        return !name.isEmpty() && name.length() <= MAX_COLLECTION_BYTES && isLetter(name.charAt(0));
     }
 
     private static boolean isLetter(int c) {

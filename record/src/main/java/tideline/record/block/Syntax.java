@@ -32,6 +32,17 @@ public final class Syntax {
         return scalar(text, offset, end) == end || spaces(text, value(text, offset, end), end) == end;
     }
 
+    /** Where the value that starts here ends, if {@link #isJson} would accept it, and otherwise beyond {@code end}. */
+    public static int endOfJson(byte[] text, int start, int end) {
+        int at = is(text, start, end, '{') || is(text, start, end, '[')
+                ? value(text, start, end)
+                : scalar(text, start, end);
+        while (at <= end && (text[at - 1] == ' ' || text[at - 1] == '\t')) {
+            at--;
+        }
+        return at;
+    }
+
     private static int value(byte[] text, int start, int end) {
         BitSet inObject = new BitSet();
         int depth = 0;

@@ -1,9 +1,9 @@
 package tideline.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static tideline.server.http.Problem.badRequest;
 import static tideline.server.http.Problem.quote;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,15 +27,17 @@ final class BatchParser {
     /** @param merge the rule for lines that name none */
     static List<Edit> parse(byte[] body, Merge merge) {
         List<Edit> edits = new ArrayList<>();
+        JsonInput json = new JsonInput(body);
         int start = 0;
         for (int number = 1; start < body.length; number++) {
             int end = endOfLine(body, start);
-            if (!isBlank(body, start, end)) {
+            json.select(start, end);
+            if (!json.atEnd()) {
                 if (edits.size() == MAX_LINES) {
                     throw Problem.tooLarge(TOO_LARGE);
                 }
                 try {
-                    edits.add(BodyParser.parse(body, start, end - start, parser -> new Line(merge).read(parser)));
+                    edits.add(BodyParser.onlyObject(json, new Line(merge)::read));
                 } catch (Problem e) {
                     throw new Problem(e.status(), "Nothing was saved, because of line " + number + ". " + e.detail());
                 }
@@ -53,15 +55,6 @@ final class BatchParser {
         return end;
     }
 
-    private static boolean isBlank(byte[] body, int start, int end) {
-        for (int i = start; i < end; i++) {
-            if (body[i] != ' ' && body[i] != '\t' && body[i] != '\r') {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** The members of one line, in whatever order they come. A null one counts as left out. */
     private static final class Line {
         private static final List<String> MEMBERS = List.of("op", "collection", "id", "body", "merge", "resolves");
@@ -77,31 +70,50 @@ final class BatchParser {
             this.merge = merge;
         }
 
-        Edit read(BodyParser parser) throws IOException {
+        Edit read(JsonInput json) {
             boolean[] seen = new boolean[MEMBERS.size()];
-            for (String member = parser.nextMember(); member != null; member = parser.nextMember()) {
+            json.require('{');
+            for (boolean more = !json.take('}'); more; more = json.hasAnother('}')) {
+                String member = json.word();
                 int index = MEMBERS.indexOf(member);
                 if (index < 0 || seen[index]) {
                     throw badRequest(
                             "Leave out " + quote(member) + ": a line has each of " + MEMBERS + " once at most.");
                 }
                 seen[index] = true;
-                if (!parser.atNull()) {
-                    readMember(member, parser);
+                json.require(':');
+                if (json.isAt('n')) {
+                    json.value();
+                } else {
+                    readMember(member, json);
                 }
             }
             return edit();
         }
 
-        private void readMember(String member, BodyParser parser) throws IOException {
-            switch (member) {
-                case "op" -> op = Inputs.op(parser.string(member));
-                case "collection" -> collection = parser.string(member);
-                case "id" -> id = parser.string(member);
-                case "body" -> body = parser.fields();
-                case "merge" -> merge = Inputs.merge(parser.string(member));
-                default -> resolves = parser.tags(member);
+        private void readMember(String member, JsonInput json) {
+            if (!member.equals("body") && !member.equals("resolves") && !json.isAt('"')) {
+                throw badRequest("Give " + quote(member) + " as a string.");
             }
+            switch (member) {
+                case "op" -> op = Inputs.op(json.word());
+                case "collection" -> collection = json.word();
+                case "id" -> id = json.string();
+                case "body" -> body = BodyParser.fields(json);
+                case "merge" -> merge = Inputs.merge(json.word());
+                default -> resolves = tags(json);
+            }
+        }
+
+        private static List<Tag> tags(JsonInput json) {
+            if (!json.take('[')) {
+                throw badRequest("Give 'resolves' as an array of tags.");
+            }
+            List<Tag> tags = new ArrayList<>();
+            for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
+                tags.add(Inputs.tag(json.isAt('"') ? json.string() : new String(json.value(), UTF_8)));
+            }
+            return tags;
         }
 
         private Edit edit() {

@@ -55,7 +55,7 @@ final class Writes {
 
     private static List<Field> fields(Call call) throws IOException {
         byte[] body = call.request().body(BodyParser.MAX_BODY_BYTES, BodyParser.BODY_TOO_LARGE);
-        return BodyParser.parse(body, 0, body.length, BodyParser::fields);
+        return BodyParser.onlyObject(new JsonInput(body), BodyParser::fields);
     }
 
     private List<Tag> save(List<Edit> edits) throws IOException {
