@@ -99,6 +99,20 @@ final class ContentsView implements RowSource {
         return hot.offer(key, new RecordState(join(older, newer.entries())), contents.step(), start);
     }
 
+    long step() {
+        return contents.step();
+    }
+
+    /** Whether it is certain that only one clock has written to a record since a {@link #step}. */
+    boolean isWrittenOnlyBy(long clock, Key key, long sinceStep) {
+        if (sinceStep < contents.disk().step()) {
+            return false;
+        }
+        Joined newer = new Joined();
+        Run.appendStates(contents.runsAfter(sinceStep), Keys.of(key), newer);
+        return new RecordState(newer.entries().toBytes()).isAllBy(clock);
+    }
+
     private static byte[] join(byte @Nullable [] older, ByteWriter newer) {
         if (older == null || newer.size() == 0) {
             return older == null ? newer.toBytes() : older;

@@ -12,7 +12,6 @@ import tideline.record.DiskFullException;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
-import tideline.record.merge.Origin;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
@@ -32,6 +31,7 @@ public final class RocksStore implements Store {
     private final Workers workers;
     private final BlockFolder blockFolder;
     private final HotRecords hot;
+    private final Standings standings;
     private final Tiers tiers;
     private final Flusher flusher;
     private volatile long backlogUntilNanos = System.nanoTime();
@@ -41,6 +41,7 @@ public final class RocksStore implements Store {
         this.budget = budget;
         this.workers = new Workers("store", budget.foldThreads());
         this.hot = new HotRecords(budget.flushBytes() / 2);
+        this.standings = new Standings(lineage, budget.flushBytes() / 2);
         this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
@@ -78,7 +79,7 @@ public final class RocksStore implements Store {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
         makeRoom(2 * budget.backlogBytes());
         try (ContentsView view = openView()) {
-            return new Origin(lineage, writer, view::state).prepare(edits, first, view.highestStamp(), wallMillis);
+            return standings.prepare(view, edits, writer, first, wallMillis);
         }
     }
 

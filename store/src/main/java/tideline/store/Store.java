@@ -37,7 +37,7 @@ public interface Store extends AutoCloseable {
 
     /**
      * Makes writes of a writer's edits, with consecutive ticks from {@code first}. Each sees the edits before it, and
-     * its stamp outranks theirs and that of everything applied. Changes nothing. On the local thread.
+     * its stamp outranks theirs and that of everything applied. Changes nothing that is shown. On the local thread.
      *
      * @param first its clock need not be in the lineage yet
      */

@@ -16,14 +16,15 @@ import tideline.record.Write;
 
 /** Makes writes of a client's edits. This is the only place that reads before it writes, and only for {@code keep}. */
 public final class Origin {
-    private final Lineage lineage;
-    private final String writer;
-    private final Function<Key, RecordState> held;
+    private final Function<Key, Standing> held;
 
     /** @param held all that this replica holds of a record, at one instant */
     public Origin(Lineage lineage, String writer, Function<Key, RecordState> held) {
-        this.lineage = lineage;
-        this.writer = writer;
+        this(key -> new Standing(held.apply(key), lineage, writer));
+    }
+
+    /** @param held what stands in a record here, at one instant. It is changed to stand as after the writes. */
+    public Origin(Function<Key, Standing> held) {
         this.held = held;
     }
 
@@ -37,7 +38,7 @@ public final class Origin {
         Map<Key, Standing> records = new HashMap<>();
         for (Edit edit : edits) {
             if (edit.merge() == Merge.KEEP) {
-                records.computeIfAbsent(edit.key(), key -> new Standing(held.apply(key), this::isOwn));
+                records.computeIfAbsent(edit.key(), held);
             }
         }
         List<Write> writes = new ArrayList<>(edits.size());
@@ -50,9 +51,5 @@ public final class Origin {
             writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
         }
         return writes;
-    }
-
-    private boolean isOwn(long clock) {
-        return writer.equals(lineage.writerOf(clock));
     }
 }

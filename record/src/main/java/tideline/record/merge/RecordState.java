@@ -81,6 +81,20 @@ public record RecordState(byte[] bytes) {
         return newest == null ? null : new Merged(key, newest, body, conflicts);
     }
 
+    /** Whether one clock's writes brought all of it. */
+    public boolean isAllBy(long clock) {
+        for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+            long author = switch (Entry.read(bytes, in)) {
+                case Version version -> version.clock();
+                case Removal removal -> removal.removerClock();
+            };
+            if (author != clock) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public boolean isEmpty() {
         return bytes.length == 0;
     }

@@ -73,6 +73,11 @@ record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
                         : size() == sizeOf(contentSize()) && Syntax.isUtf8(bytes, contentFrom(), contentSize()));
     }
 
+    /** The same, without all that lies around it. */
+    Slice copy() {
+        return size() == bytes.length ? this : new Slice(Arrays.copyOfRange(bytes, from, to), 0, size());
+    }
+
     int contentSize() {
         return to - contentFrom();
     }

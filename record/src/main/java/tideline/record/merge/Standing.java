@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -22,7 +23,10 @@ import tideline.record.Replaced;
  * Whose values stand in each field of one record, as its origin makes one write after another. Each new write outranks
  * all that is here, so an edit costs only as much as the fields that it touches.
  */
-final class Standing {
+public final class Standing {
+    /** Roughly what the collections below take for one value. */
+    private static final int VALUE_BYTES = 200;
+
     private final LongPredicate isOwnWriters;
 
     /** Highest stamp last, so the last is the one shown. Under no name are the claims that the record exists. */
@@ -31,13 +35,20 @@ final class Standing {
     /** How many values each write has left. */
     private final NavigableMap<Tag, Integer> valueCounts = new TreeMap<>();
 
-    Standing(RecordState held, LongPredicate isOwnWriters) {
-        this.isOwnWriters = isOwnWriters;
+    private long sizeBytes = VALUE_BYTES;
+
+    public Standing(RecordState held, Lineage lineage, String writer) {
+        this.isOwnWriters = clock -> writer.equals(lineage.writerOf(clock));
         for (Version version : held.survivors().reversed()) {
             version.cells().stream()
                     .filter(cell -> !cell.value().isNone())
                     .forEach(cell -> add(cell.name(), version.tag()));
         }
+    }
+
+    /** About how much memory it takes. It keeps no values, nor anything else of the state that it was made from. */
+    public long sizeBytes() {
+        return sizeBytes;
     }
 
     /** Takes in an edit, and returns what its write must say that it replaces. */
@@ -109,7 +120,8 @@ final class Standing {
     }
 
     private void add(Slice name, Tag tag) {
-        byField.computeIfAbsent(name, _ -> new ArrayList<>(2)).add(tag);
+        byField.computeIfAbsent(name.copy(), _ -> new ArrayList<>(2)).add(tag);
+        sizeBytes += VALUE_BYTES + name.size();
         valueCounts.merge(tag, 1, Integer::sum);
     }
 
@@ -120,6 +132,7 @@ final class Standing {
             return rivals.isEmpty() ? null : rivals;
         });
         gone.forEach(tag -> valueCounts.computeIfPresent(tag, (_, count) -> count == 1 ? null : count - 1));
+        sizeBytes -= (long) gone.size() * (VALUE_BYTES + name.size());
         return gone;
     }
 }
