@@ -190,13 +190,14 @@ final class DeltaSender implements Transfer {
         });
     }
 
-    /** The feed's beat if one starts here, and otherwise a read of the log, for a lane to run. */
+    /** The feed's beats if it has this stretch, and otherwise a read of the log, for a lane to run. */
     private Supplier<Read> stretchUpTo(long end) {
-        if (followsFeed && source.feed().beatFrom(position) instanceof Read.Found beat) {
-            return () -> beat;
+        if (followsFeed && source.feed().beatsFrom(position) instanceof Read.Found beats) {
+            return () -> beats;
         }
         long from = position;
-        return () -> context.log().read(from, end, held, context.tuning().readBytes());
+        long limit = followsFeed ? source.feed().nextBeat(from) : end;
+        return () -> context.log().read(from, limit, held, context.tuning().readBytes());
     }
 
     private Batch pack(Read read, Packer packer) {

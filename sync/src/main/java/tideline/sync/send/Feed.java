@@ -1,28 +1,37 @@
 package tideline.sync.send;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.log.Read;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
 
 /**
  * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so on each beat they
- * are joined, once, and every train that has kept up is sent the same bytes.
+ * are joined, once, and every train is sent the same bytes. The beats are kept for about as long as it takes the log to
+ * repack that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
  */
 public final class Feed {
     /** Long enough for blocks that fit a 5 Mbit/s link at the full rate, and short of a second's staleness. */
     private static final long BEAT_MILLIS = 200;
 
-    private static final int BEATS_KEPT = 8;
+    private static final int MOST_BEATS = 256;
 
-    private record Beat(long from, Read.Found found) {}
+    private record Beat(List<Block> blocks, long next, long sizeBytes) {}
 
     private final Context context;
-    private final Deque<Beat> beats = new ArrayDeque<>();
+    /** By the position at which each starts. There are gaps where the log grew too fast to be followed. */
+    private final NavigableMap<Long, Beat> beats = new TreeMap<>();
+
+    private long keptBytes;
     private int followers;
     private long end;
     private boolean resting;
@@ -40,7 +49,6 @@ public final class Feed {
             return;
         }
         if (followers == 0 || to - from > context.tuning().liveWrites()) {
-            beats.clear();
             end = to;
             return;
         }
@@ -56,10 +64,7 @@ public final class Feed {
             end = to;
             if (read instanceof Read.Found found) {
                 end = found.next();
-                beats.add(new Beat(from, found));
-            }
-            if (beats.size() > BEATS_KEPT) {
-                beats.remove();
+                keep(from, found);
             }
             context.changed();
         });
@@ -82,12 +87,40 @@ public final class Feed {
         return end;
     }
 
-    Read.@Nullable Found beatFrom(long position) {
-        return beats.stream()
-                .filter(beat -> beat.from() == position)
-                .map(Beat::found)
-                .findAny()
-                .orElse(null);
+    /** A message's worth of beats, from the one that holds a position. Null if none does. */
+    Read.@Nullable Found beatsFrom(long position) {
+        Map.Entry<Long, Beat> first = beats.floorEntry(position);
+        if (first == null || first.getValue().next() <= position) {
+            return null;
+        }
+        List<Block> blocks = new ArrayList<>();
+        long next = first.getKey();
+        for (long bytes = 0; bytes < context.tuning().readBytes() && beats.get(next) instanceof Beat beat; ) {
+            blocks.addAll(beat.blocks());
+            bytes += beat.sizeBytes();
+            next = beat.next();
+        }
+        return new Read.Found(blocks, next);
+    }
+
+    /** Where the first beat after a position starts, or else the end. */
+    long nextBeat(long position) {
+        return Objects.requireNonNullElse(beats.higherKey(position), end);
+    }
+
+    private void keep(long from, Read.Found found) {
+        // If the log has just been repacked, the first block reaches back into the beat before, and cannot follow it.
+        if (Blocks.writeCount(found.blocks()) != found.next() - from) {
+            return;
+        }
+        long sizeBytes =
+                found.blocks().stream().mapToLong(block -> block.bytes().length).sum();
+        beats.put(from, new Beat(found.blocks(), found.next(), sizeBytes));
+        keptBytes += sizeBytes;
+        while (beats.size() > MOST_BEATS
+                || (beats.size() > 1 && keptBytes > context.log().limits().segmentBytes())) {
+            keptBytes -= beats.pollFirstEntry().getValue().sizeBytes();
+        }
     }
 
     private Read join(long from, long to) {
