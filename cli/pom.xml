@@ -40,8 +40,9 @@
             <goals><goal>unpack-dependencies</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
-              <includeArtifactIds>rocksdbjni</includeArtifactIds>
-              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
+              <includeArtifactIds>rocksdbjni,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,**/libnetty_tcnative_*.so</includes>
+              <fileMappers><org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/></fileMappers>
             </configuration>
           </execution>
         </executions>

@@ -1,6 +1,7 @@
 package tideline.server.certs;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -99,7 +100,10 @@ public final class Credentials {
     }
 
     private static SslContext build(SslContextBuilder builder) throws IOException {
-        return builder.sslProvider(SslProvider.JDK).sessionCacheSize(256).build();
+        // BoringSSL where there is a build of it. The JDK's is slow until it has been compiled, which a storm cannot
+        // wait for.
+        SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+        return builder.sslProvider(provider).sessionCacheSize(256).build();
     }
 
     private static void requireMatch(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
