@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -23,8 +24,7 @@ import tideline.record.Write;
  * The tagged writes of a whole fleet, in the order in which they would reach a depot, 30,000 to each second.
  *
  * <p>Wall clocks are skewed, and a write takes a quarter of a second to reach the other writers, so stamps arrive out
- * of order and popular records have real conflicts. The caller's thread decides who writes what, a second looks
- * up what each write replaces, and the stretches that are returned make their bodies on any number more.
+ * of order and popular records have real conflicts. The caller's thread decides who writes when, a second what, and a third looks up what each write replaces, and the stretches that are returned make their bodies on any number more.
  */
 public final class History {
     private static final int MAX_SKEW_MILLIS = 100;
@@ -32,6 +32,12 @@ public final class History {
 
     /** Longer than any two wall clocks differ, so every stamp outranks the writes that its writer has seen. */
     private static final int SPREAD_MILLIS = 250;
+
+    private record Turn(Writer writer, Tag tag, long stamp, long arrivalMillis) {
+        Planned plan() {
+            return new Planned(writer.nextAction(), tag, stamp, arrivalMillis);
+        }
+    }
 
     private record Planned(Action action, Tag tag, long stamp, long arrivalMillis) {}
 
@@ -45,6 +51,7 @@ public final class History {
     private final KeptValues defects;
     private final @Nullable KeptValues assets;
     private final Queue<Spreading> spreading = new ArrayDeque<>();
+    private CompletableFuture<?> planning = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> lookingUp = CompletableFuture.completedFuture(null);
     private long count;
 
@@ -80,23 +87,26 @@ public final class History {
     }
 
     private Supplier<List<Write>> stretch(int writes, IntUnaryOperator writerAt) {
-        List<Planned> plan = new ArrayList<>(writes);
+        List<Turn> turns = new ArrayList<>(writes);
         for (int i = 0; i < writes; i++) {
-            plan.add(plan(origins.get(writerAt.applyAsInt(i))));
+            turns.add(turnOf(origins.get(writerAt.applyAsInt(i))));
         }
         long bodySeed = random.nextLong();
-        CompletableFuture<List<List<Replaced>>> replaces = lookingUp.thenApplyAsync(
-                _ -> plan.stream().map(this::lookUpReplaced).toList(),
-                Thread.ofPlatform().daemon()::start);
+        Executor ownThread = Thread.ofPlatform().daemon()::start;
+        CompletableFuture<List<Planned>> plan =
+                planning.thenApplyAsync(_ -> turns.stream().map(Turn::plan).toList(), ownThread);
+        CompletableFuture<List<List<Replaced>>> replaces = lookingUp.thenCombineAsync(
+                plan, (_, planned) -> planned.stream().map(this::lookUpReplaced).toList(), ownThread);
+        planning = plan;
         lookingUp = replaces;
-        return () -> withBodies(plan, replaces.join(), new SplittableRandom(bodySeed));
+        return () -> withBodies(plan.join(), replaces.join(), new SplittableRandom(bodySeed));
     }
 
-    private Planned plan(Origin origin) {
+    private Turn turnOf(Origin origin) {
         long nowMillis = nowMillis();
         count++;
         long stamp = origin.nextStamp(nowMillis - random.nextInt(MAX_JITTER_MILLIS));
-        return new Planned(origin.writer.nextAction(), origin.nextTag(), stamp, nowMillis);
+        return new Turn(origin.writer, origin.nextTag(), stamp, nowMillis);
     }
 
     private List<Replaced> lookUpReplaced(Planned write) {
