@@ -26,6 +26,10 @@ public final class Longs {
         return size;
     }
 
+    public void clear() {
+        size = 0;
+    }
+
     public long[] toArray() {
         return Arrays.copyOf(values, size);
     }

@@ -1,6 +1,7 @@
 package tideline.record.merge;
 
 import java.util.Arrays;
+import tideline.record.block.Longs;
 
 /**
  * The tags that a page has mentioned lately, from which both of its ends predict the next. A writer tends to work
@@ -9,7 +10,6 @@ import java.util.Arrays;
  */
 final class Mentions {
     static final int RECENT_CLOCKS = 16;
-    static final int TAGS_OF_ROW = 16;
 
     /** A clock that is met once is no rival to those that have been met twice. */
     private static final int NEWCOMERS_PLACE = 4;
@@ -20,36 +20,35 @@ final class Mentions {
     private long[] lastTicks = new long[1];
     private long[] lastStamps = new long[1];
 
-    /** Rings, which hold the row's last few distinct tags. */
-    private final int[] rowClocks = new int[TAGS_OF_ROW];
+    /** The row's tags, less repeats. */
+    private final Longs clocks = new Longs(0);
 
-    private final long[] rowTicks = new long[TAGS_OF_ROW];
-    private int rowSize;
+    private final Longs ticks = new Longs(0);
+
+    /** Where each clock's last tag lies in its row, which may be an earlier one. */
+    private int[] lastPlaces = new int[1];
 
     void startRow() {
-        rowSize = 0;
+        clocks.clear();
+        ticks.clear();
     }
 
     int tagsOfRow() {
-        return Math.min(rowSize, TAGS_OF_ROW);
+        return clocks.size();
     }
 
-    /** How many other tags the row has mentioned since this one, or -1. */
+    /** How many other tags the row has mentioned since this one, or -1. Only a clock's last tag is found. */
     int backTo(int clock, long tick) {
-        for (int back = 0; back < tagsOfRow(); back++) {
-            if (tickBack(back) == tick && clockBack(back) == clock) {
-                return back;
-            }
-        }
-        return -1;
+        int back = clock < lastPlaces.length ? tagsOfRow() - 1 - lastPlaces[clock] : -1;
+        return back >= 0 && clockBack(back) == clock && tickBack(back) == tick ? back : -1;
     }
 
     int clockBack(int back) {
-        return rowClocks[(rowSize - 1 - back) & (TAGS_OF_ROW - 1)];
+        return (int) clocks.get(clocks.size() - 1 - back);
     }
 
     long tickBack(int back) {
-        return rowTicks[(rowSize - 1 - back) & (TAGS_OF_ROW - 1)];
+        return ticks.get(ticks.size() - 1 - back);
     }
 
     /** Among the recent clocks, or -1. */
@@ -85,10 +84,12 @@ final class Mentions {
         if (clock >= lastTicks.length) {
             lastTicks = Arrays.copyOf(lastTicks, 2 * clock);
             lastStamps = Arrays.copyOf(lastStamps, 2 * clock);
+            lastPlaces = Arrays.copyOf(lastPlaces, 2 * clock);
         }
         lastTicks[clock] = tick;
-        rowClocks[rowSize & (TAGS_OF_ROW - 1)] = clock;
-        rowTicks[rowSize++ & (TAGS_OF_ROW - 1)] = tick;
+        lastPlaces[clock] = clocks.size();
+        clocks.add(clock);
+        ticks.add(tick);
     }
 
     void noteStamp(int clock, long stamp) {
