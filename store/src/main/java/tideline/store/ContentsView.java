@@ -84,7 +84,7 @@ final class ContentsView implements RowSource {
     @Override
     public void readFrom(byte[] key, Consumer<Cursor> reader) {
         requireOpen();
-        try (DiskCursor onDisk = disk.cursor(key, true)) {
+        try (DiskCursor onDisk = disk.cursor(key)) {
             reader.accept(withRuns(onDisk, key));
         }
     }
@@ -124,7 +124,7 @@ final class ContentsView implements RowSource {
 
     private Cursor rows(byte[] from) {
         requireOpen();
-        DiskCursor onDisk = disk.cursor(from, false);
+        DiskCursor onDisk = disk.cursor(from);
         cursors.add(onDisk);
         return withRuns(onDisk, from);
     }

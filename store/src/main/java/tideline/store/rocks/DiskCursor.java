@@ -6,17 +6,16 @@ import org.rocksdb.RocksIterator;
 import tideline.store.run.Cursor;
 import tideline.store.run.Keys;
 
-/** Walks an {@link Edition}'s rows. */
+/** Walks an {@link Edition}'s rows, whose entries are not necessarily reduced. */
 public final class DiskCursor extends Cursor implements AutoCloseable {
     private final RocksIterator iterator;
     private final byte[] from;
-    private final boolean reduces;
+
     private byte[] row = new byte[4 * Keys.MAX_BYTES];
     private boolean started;
     private boolean ended;
 
-    DiskCursor(RocksIterator iterator, byte[] from, boolean reduces) {
-        this.reduces = reduces;
+    DiskCursor(RocksIterator iterator, byte[] from) {
         this.iterator = iterator;
         this.from = from;
     }
@@ -26,11 +25,7 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
         if (!iterator.isOwningHandle()) {
             throw new IllegalStateException("the view is closed");
         }
-        if (reduces) {
-            step();
-        } else {
-            MergeOperator.JOINING_ONLY.run(this::step);
-        }
+        MergeOperator.JOINING_ONLY.run(this::step);
         ended = !iterator.isValid();
         if (ended) {
             requireCleanEnd();

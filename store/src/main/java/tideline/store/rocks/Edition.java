@@ -58,9 +58,8 @@ public final class Edition {
     /**
      * Must be closed before the share is released.
      *
-     * @param reduces whether its rows must be as short as they can be
      */
-    public DiskCursor cursor(byte[] from, boolean reduces) {
-        return new DiskCursor(db.newIterator(scans), from, reduces);
+    public DiskCursor cursor(byte[] from) {
+        return new DiskCursor(db.newIterator(scans), from);
     }
 }

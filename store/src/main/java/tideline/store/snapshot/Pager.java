@@ -19,6 +19,7 @@ final class Pager {
     private final ClockMap map;
     private final int pageBytes;
     private final List<Packed> packed = new ArrayList<>();
+    private final ByteWriter trimmed = new ByteWriter();
     private final ByteWriter lacking = new ByteWriter();
     private final ByteWriter text = new ByteWriter();
     private PageWriter page;
@@ -32,8 +33,11 @@ final class Pager {
     }
 
     void add(Cursor row) {
+        // Trimmed first, since what is left of most rows then needs no reducing.
+        trimmed.clear();
+        Entries.appendLacking(row.bytes(), row.stateFrom(), row.stateSize(), base, trimmed);
         lacking.clear();
-        Entries.appendLacking(row.bytes(), row.stateFrom(), row.stateSize(), base, lacking);
+        Entries.reduce(trimmed.buffer(), 0, trimmed.size(), lacking);
         for (int from = 0; from < lacking.size(); ) {
             if (page.sizeBytes() >= pageBytes) {
                 packed.add(new Packed(kind, page.pack()));
