@@ -9,7 +9,10 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 import tideline.clock.MalformedException;
+import tideline.clock.Stamps;
 import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
 
@@ -33,9 +36,10 @@ final class BatchBuilder {
     private final List<Replaced> replaced = new ArrayList<>();
     private final List<Shape> shapes = new ArrayList<>();
     private final Map<Shape, Integer> indexOfShape = new HashMap<>();
-    private final Longs cells;
+    private int[] offsets;
     private byte[] text;
     private int size;
+    private int cellCount;
     private int textBytes;
     private long rawBytes;
     private long listedNames;
@@ -52,21 +56,30 @@ final class BatchBuilder {
         stamps = new long[capacity];
         shapeIndexes = new int[capacity];
         firstReplaced = new int[capacity + 1];
-        cells = new Longs(5 * capacity);
+        offsets = new int[5 * capacity + 1];
         text = new byte[48 * capacity + Slices.SLACK];
     }
 
-    /** False if there is no room. There always is for a first write. */
+    /**
+     * False if there is no room. There always is for a first write.
+     *
+     * @throws MalformedException if peers would refuse the write for anything but its shape
+     */
     boolean offer(Write write) {
         if (!makeRoom(rawBytesOf(write))) {
             return false;
         }
+        MalformedException.unless(Stamps.isLegal(write.stamp()), "illegal stamp");
         addRow(write.tag().clock(), write.tag().tick(), write.stamp(), shapeOf(write), write.replaces());
-        addCell(Names.utf8(write.key().id()));
+        byte[] id = Names.utf8(write.key().id());
+        MalformedException.unless(id.length > 0 && id.length <= Key.MAX_ID_BYTES, "illegal id");
+        addCell(id);
         for (Field field : write.fields()) {
             byte[] json = field.json();
-            MalformedException.unless(json == null || json.length > 0, "empty value");
+            int start = textBytes;
             addCell(json == null ? REMOVAL : json);
+            boolean legal = json == null ? write.op() == Op.PATCH : Syntax.isJson(text, start, json.length);
+            MalformedException.unless(legal, "illegal value");
         }
         return true;
     }
@@ -85,10 +98,11 @@ final class BatchBuilder {
             shapeNumbers[shape] = indexOf(batch.shape(row)) + 1;
         }
         addRow(batch.clock(row), batch.tick(row), batch.stamp(row), shapeNumbers[shape] - 1, batch.replaced(row));
-        for (int cell = batch.firstCells[row]; cell < batch.firstCells[row + 1]; cell++) {
-            long slice = batch.cells[cell];
-            int at = claimCell(Slices.length(slice));
-            Slices.copy(batch.text(), slice, text, at);
+        int first = batch.layout.firstCells[row];
+        int cells = batch.layout.firstCells[row + 1] - first;
+        addText(batch.text(), batch.offsets[first], batch.offsets[first + cells] - batch.offsets[first], cells);
+        for (int cell = first; cell < first + cells; cell++) {
+            endCell(batch.lengthOf(cell));
         }
         return true;
     }
@@ -97,11 +111,10 @@ final class BatchBuilder {
         return new Batch(
                 tags.build(openingOf),
                 stamps,
-                shapes,
-                Arrays.copyOf(shapeIndexes, size),
+                new Layout(shapes, Arrays.copyOf(shapeIndexes, size)),
                 new Replacements(firstReplaced, replaced.toArray(Replaced[]::new)),
                 text,
-                cells.toArray());
+                offsets);
     }
 
     private boolean makeRoom(long moreRawBytes) {
@@ -134,24 +147,30 @@ final class BatchBuilder {
         shapeIndexes[size] = shape;
         for (int i = 0; i < replaces.size(); i++) {
             Replaced entry = replaces.get(i);
-            replaced.add(entry);
+            replaced.add(Replacements.checked(entry));
             listedNames += entry.fields().size();
         }
         firstReplaced[++size] = replaced.size();
     }
 
     private void addCell(byte[] bytes) {
-        int at = claimCell(bytes.length);
-        System.arraycopy(bytes, 0, text, at, bytes.length);
+        addText(bytes, 0, bytes.length, 1);
+        endCell(bytes.length);
     }
 
-    private int claimCell(int length) {
+    private void addText(byte[] from, int offset, int length, int cells) {
         if (text.length - Slices.SLACK - textBytes < length) {
             text = Arrays.copyOf(text, Math.max(2 * text.length, textBytes + length + Slices.SLACK));
         }
-        cells.add(Slices.of(textBytes, length));
+        if (offsets.length <= cellCount + cells) {
+            offsets = Arrays.copyOf(offsets, 2 * (cellCount + cells));
+        }
+        System.arraycopy(from, offset, text, textBytes, length);
+    }
+
+    private void endCell(int length) {
         textBytes += length;
-        return textBytes - length;
+        offsets[++cellCount] = textBytes;
     }
 
     private int shapeOf(Write write) {

@@ -1,10 +1,8 @@
 package tideline.record.block;
 
-import java.util.Arrays;
-import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 
-/** A known number of bits, lowest first, that is either written or read once from front to back. */
+/** Gathers a known number of bits, lowest first. */
 final class Bits {
     private final byte[] bytes;
     private int position;
@@ -12,17 +10,8 @@ final class Bits {
     /** The last word as far as it is written. */
     private long pending;
 
-    private Bits(byte[] bytes) {
-        this.bytes = bytes;
-    }
-
-    static Bits empty(long count) {
-        return new Bits(new byte[bytesFor(count) + Slices.SLACK]);
-    }
-
-    static Bits readFrom(ByteReader in, byte[] source, long count) {
-        int start = in.skip(bytesFor(count));
-        return new Bits(Arrays.copyOfRange(source, start, in.position() + Slices.SLACK));
+    Bits(long count) {
+        bytes = new byte[bytesFor(count) + Long.BYTES];
     }
 
     static int bytesFor(long count) {
@@ -47,16 +36,5 @@ final class Bits {
     void writeTo(ByteWriter out) {
         Slices.WORDS.set(bytes, position / Long.SIZE * Long.BYTES, pending);
         out.raw(bytes, 0, bytesFor(position));
-    }
-
-    long take(int width) {
-        // One load is sure to hold only 57 bits, wherever in a byte they start.
-        return width <= 56 ? takeShort(width) : takeShort(32) | takeShort(width - 32) << 32;
-    }
-
-    private long takeShort(int width) {
-        long word = (long) Slices.WORDS.get(bytes, position >>> 3) >>> (position & 7);
-        position += width;
-        return word & ((1L << width) - 1);
     }
 }

@@ -101,8 +101,6 @@ public final class Block {
      */
     public void verify() {
         Batch batch = decode();
-        MalformedException.unless(batch.highestStamp() == highestStamp(), "highest stamp does not match the header");
-        batch.check();
         if (rawBytes() <= (long) MAX_SPARE_GROWTH * bytes.length) {
             spare = new SoftReference<>(batch);
         }
@@ -140,6 +138,7 @@ public final class Block {
         try (Unpacker unpacker = new Unpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
             Batch batch = Body.read(header, unpacker);
             MalformedException.unless(batch.rawBytes() == rawBytes(), "size does not match the header");
+            MalformedException.unless(batch.highestStamp() == highestStamp(), "stamps do not match the header");
             return batch;
         }
     }

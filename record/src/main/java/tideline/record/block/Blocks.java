@@ -35,7 +35,6 @@ public final class Blocks {
             }
             Batch batch = builder.build(lineage::require);
             batch.shapes().forEach(Shape::check);
-            batch.check();
             Block block = Block.encode(batch);
             if (batch.size() == 1 && block.rawBytes() > Names.MAX_LISTED * Batch.FIELD_BYTES) {
                 // The builder takes a first write however large, so only a reader can say whether this one is too much.

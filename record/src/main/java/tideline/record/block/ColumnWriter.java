@@ -8,16 +8,14 @@ public final class ColumnWriter {
     /** How many spare bytes the text must have at its end. */
     public static final int SLACK = Slices.SLACK;
 
-    private final byte[] text;
     private final Packer packer;
     private final ByteWriter literals = new ByteWriter();
-    private TextWriter texts;
+    private final TextWriter texts;
     private long textBytes;
 
     private ColumnWriter(byte[] text, Packer packer) {
-        this.text = text;
         this.packer = packer;
-        this.texts = new TextWriter(text, Origins.unknown(0), packer, literals);
+        this.texts = new TextWriter(text, Origins.unknown(new int[0]), packer, literals);
     }
 
     /** The packed form of whatever {@code columns} writes, for a {@link ColumnReader}. */
@@ -45,7 +43,7 @@ public final class ColumnWriter {
 
     /** Says who made each row and when, which later series and texts use as clues. */
     public void origins(int writers, int[] writerOfRow, long[] millisOfRow) {
-        texts = new TextWriter(text, new Origins(writers, writerOfRow, millisOfRow), packer, literals);
+        texts.origins = new Origins(writers, writerOfRow, millisOfRow, 0);
     }
 
     public void numbers(long[] values) {

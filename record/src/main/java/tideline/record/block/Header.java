@@ -7,7 +7,7 @@ import tideline.clock.Spans;
 
 /** All that the log and the protocol need to know of a block. */
 record Header(int rawBytes, long highestStamp, Spans spans) {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     void writeTo(Packer packer) {
         // Clock ids are random, so the gaps between them in order are all there is to save.
@@ -38,13 +38,15 @@ record Header(int rawBytes, long highestStamp, Spans spans) {
     private static Spans readSpans(Unpacker unpacker) {
         long[] clocks = new long[1 + (int) unpacker.in.upTo(Block.MAX_WRITES - 1)];
         clocks[0] = unpacker.in.fixedLong();
-        long[] gaps = unpacker.numbers(clocks.length - 1);
-        long[] firstTicks = unpacker.numbers(clocks.length);
-        int[] lengths = unpacker.below(Block.MAX_WRITES + 1, clocks.length);
+        Numbers gaps = unpacker.numbers(clocks.length - 1);
+        Numbers firsts = unpacker.numbers(clocks.length);
+        Numbers lengths = unpacker.numbers(clocks.length);
+        long[] firstTicks = new long[clocks.length];
         long[] lastTicks = new long[clocks.length];
         for (int i = 0; i < clocks.length; i++) {
-            clocks[i] = i == 0 ? clocks[0] : clocks[i - 1] + gaps[i - 1];
-            lastTicks[i] = firstTicks[i] + lengths[i] - 1;
+            clocks[i] = i == 0 ? clocks[0] : clocks[i - 1] + gaps.next();
+            firstTicks[i] = firsts.next();
+            lastTicks[i] = firstTicks[i] + lengths.below(Block.MAX_WRITES + 1) - 1;
             MalformedException.unless(lastTicks[i] <= ByteReader.MAX_TICK, "tick is too high");
         }
         Spans spans = new Spans(clocks, firstTicks, lastTicks, unpacker.in.list(Clock::readFrom));

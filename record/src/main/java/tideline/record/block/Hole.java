@@ -3,60 +3,115 @@ package tideline.record.block;
 import tideline.clock.MalformedException;
 
 /**
- * What fills one hole of a {@link Template} in each of its values: a number, and a least width that brings back any
- * leading zeros.
- *
- * @param leastWidths just one if all share it
+ * One hole of a {@link Template}, with the text before it, and the {@link Series} that fills it. In a template's text a
+ * hole is a <i>mark</i>, a byte that never occurs in UTF-8.
  */
-record Hole(long[] numbers, int[] leastWidths) {
+final class Hole extends TextColumn {
+    static final byte DECIMAL = (byte) 0xff;
+
+    /** A hexadecimal hole has a mark for each of its digits. */
+    static final byte LOWER_HEX = (byte) 0xfe;
+
+    static final byte UPPER_HEX = (byte) 0xfd;
+    static final int MAX_HEX_WIDTH = 8;
+
+    /** See {@link Instants}. */
+    static final byte INSTANT = (byte) 0xfc;
+
+    /** In place of a least width: each number has a 1 put before its digits, leading zeros included. */
     private static final int VARIED = 0;
 
-    /** @param widths as {@link TemplateCutter#widths} has them */
-    static void write(long[] numbers, byte[] widths, int[] rows, TextWriter writer) {
-        Series.write(numbers, rows, writer.origins, writer.packer);
+    private final long before;
+    private final byte mark;
+    private final int width;
+    private final Series series;
+
+    /** @param before a slice of the literals */
+    Hole(long before, byte mark, int markCount, int count, TextReader reader) {
+        super(reader);
+        this.before = before;
+        this.mark = mark;
+        this.width = mark == DECIMAL ? (int) reader.unpacker.in.upTo(Digits.MAX_WIDTH) : markCount;
+        this.series = new Series(count, reader.origins, reader.unpacker);
+    }
+
+    static boolean isMark(byte character) {
+        return (character & 0xff) >= (INSTANT & 0xff);
+    }
+
+    static boolean hasMark(byte[] text, long slice) {
+        long found = 0;
+        for (int at = 0; at < Slices.length(slice); at += Long.BYTES) {
+            found |= Slices.matches(Slices.word(text, slice, at) | 3 * Slices.LOW_BITS, (char) 0xff);
+        }
+        return found != 0;
+    }
+
+    /**
+     * Writes the least width that brings back a decimal hole's leading zeros. If there is none, changes the numbers.
+     *
+     * @param widths negated where there are leading zeros
+     */
+    static void writeWidth(long[] numbers, byte[] widths, Packer packer) {
         boolean shared = true;
         boolean padded = false;
         for (byte width : widths) {
             shared &= Math.abs(width) == Math.abs(widths[0]);
             padded |= width < 0;
         }
-        if (shared || !padded) {
-            writer.packer.out.oneByte(padded ? Math.abs(widths[0]) : 1);
-            return;
-        }
-        long[] leastWidths = new long[widths.length];
-        for (int i = 0; i < widths.length; i++) {
-            leastWidths[i] = Math.max(0, -widths[i]);
-        }
-        writer.packer.out.oneByte(VARIED);
-        writer.packer.numbers(leastWidths);
-    }
-
-    static Hole read(int[] rows, TextReader reader) {
-        long[] numbers = Series.read(rows, reader.origins, reader.unpacker);
-        int shared = (int) reader.unpacker.in.upTo(Digits.MAX_WIDTH);
-        return new Hole(
-                numbers,
-                shared == VARIED ? reader.unpacker.below(Digits.MAX_WIDTH + 1, rows.length) : new int[] {shared});
-    }
-
-    void appendDecimal(int member, TextReader out) {
-        long number = numbers[member];
-        MalformedException.unless(Digits.fits(number), "number does not fit its hole");
-        int width = Math.max(Digits.widthOf(number), leastWidth(member));
-        Digits.print(number, width, out.text, out.claim(width));
-    }
-
-    void appendHex(int member, TextReader out) {
-        long rest = numbers[member];
-        int width = Math.max((Bits.widthOf(rest | 1) + 3) / 4, leastWidth(member));
-        int start = out.claim(width);
-        for (int at = start + width - 1; at >= start; at--, rest >>>= 4) {
-            out.text[at] = (byte) "0123456789abcdef".charAt((int) rest & 15);
+        packer.out.oneByte(!padded ? 1 : shared ? Math.abs(widths[0]) : VARIED);
+        for (int i = 0; padded && !shared && i < numbers.length; i++) {
+            numbers[i] += Digits.powerOfTen(Math.abs(widths[i]));
         }
     }
 
-    private int leastWidth(int member) {
-        return leastWidths[leastWidths.length == 1 ? 0 : member];
+    /**
+     * Text that is legal in the hole's place only if all that it can hold is: a letter only inside a string, two zeros
+     * only where digits may begin with a zero, and one zero only where a number may end. Escapes upset this.
+     */
+    String worstCase() {
+        return mark != DECIMAL ? "x" : width == 1 ? "0" : "00";
+    }
+
+    long before() {
+        return before;
+    }
+
+    @Override
+    void append(int row) {
+        if (Slices.length(before) > 0) {
+            out.append(out.literalText, before);
+        }
+        long number = series.next(row);
+        if (mark != DECIMAL) {
+            appendOther(number);
+        } else if (width == VARIED) {
+            appendVaried(number);
+        } else {
+            appendDecimal(number);
+        }
+    }
+
+    private void appendDecimal(long number) {
+        MalformedException.unless(Digits.fits(number, Digits.MAX_WIDTH), "number does not fit its hole");
+        int digits = Math.max(Digits.widthOf(number), width);
+        Digits.print(number, digits, out.text, out.claim(digits));
+    }
+
+    private void appendVaried(long marked) {
+        MalformedException.unless(marked >= 10, "number does not fit its hole");
+        int digits = Digits.widthOf(marked) - 1;
+        long number = marked - Digits.powerOfTen(digits);
+        MalformedException.unless(Digits.fits(number, digits), "number does not fit its hole");
+        Digits.print(number, digits, out.text, out.claim(digits));
+    }
+
+    private void appendOther(long number) {
+        if (mark == INSTANT) {
+            Instants.print(number, out.text, out.claim(Instants.LENGTH));
+        } else {
+            MalformedException.unless(number >>> (4 * width) == 0, "number does not fit its hole");
+            Digits.printHex(number, width, mark == LOWER_HEX ? 'a' : 'A', out.text, out.claim(width));
+        }
     }
 }

@@ -1,37 +1,49 @@
 package tideline.record.block;
 
-import java.util.Arrays;
 import tideline.clock.MalformedException;
 
 /**
  * The ids of one collection. Records are popular, or are visited in order, or are new to the block, so each id gets a
  * code that says which, and only the new ones are written out, as a column of text.
  *
- * <p>An id's <i>successor</i> is the id with one added to its last digits, and a writer's <i>run</i> ends at the last
- * id that it reached that way, whatever it has written since.
+ * <p>An id's <i>successor</i> is the id with one added to its last digits, which may stand before a suffix that has one
+ * length for the whole column. A writer's <i>run</i> ends at the last id that it reached that way, whatever it has
+ * written since.
  */
-final class IdColumn {
-    private static final int NEW = 0;
-    private static final int CONTINUES_RUN = 1;
+final class IdColumn extends TextColumn {
+    /** The successor of the end of the writer's run. */
+    private static final int CONTINUES_RUN = 0;
 
-    /** This and the codes up to {@link #REPEATS}: the successor of the writer's last id, its last but one, and so on. */
-    private static final int STARTS_RUN = 2;
+    /** The successor of the last new id that the writer brought. */
+    private static final int STARTS_RUN = 1;
+
+    private static final int NEW = 2;
 
     /** This and all higher codes: the first new id again, the second, and so on. */
-    private static final int REPEATS = 6;
+    private static final int REPEATS = 3;
 
-    private final byte[] text;
-    private final long[] ids;
-    private final int[] previousOfWriter;
+    private final Origins origins;
+    private final int suffix;
+    private final Numbers codes;
+    private final TextColumn newColumn;
+    private final long[] newIds;
+    private int newCount;
 
-    /** For each place, that of the end of its writer's run so far, or -1. */
-    private final int[] runEnds;
+    /** For each slot of {@link Origins}, the two ids that its writer's next may be the successor of, by code. */
+    private final long[] predecessors;
 
-    private IdColumn(byte[] text, long[] ids, int[] previousOfWriter) {
-        this.text = text;
-        this.ids = ids;
-        this.previousOfWriter = previousOfWriter;
-        this.runEnds = new int[ids.length];
+    private IdColumn(int count, TextReader reader) {
+        super(reader);
+        origins = reader.origins;
+        suffix = reader.unpacker.in.oneByte();
+        codes = reader.unpacker.numbers(count);
+        newIds = new long[(int) reader.unpacker.in.upTo(count)];
+        newColumn = reader.open(newIds.length, Content.UTF8);
+        predecessors = new long[2 * origins.slotsFor(count)];
+    }
+
+    static TextColumn open(int count, TextReader reader) {
+        return count < TextWriter.LEAST_TO_STYLE ? reader.open(count, Content.UTF8) : new IdColumn(count, reader);
     }
 
     static void write(long[] ids, int[] rows, TextWriter writer) {
@@ -39,131 +51,101 @@ final class IdColumn {
             writer.write(ids, rows);
             return;
         }
-        IdColumn column = new IdColumn(writer.text, ids, writer.origins.previousOfWriter(rows));
-        Dictionary newIds = new Dictionary(writer.text, ids.length / 2);
-        byte[] tails = column.tails();
-        int[] newRows = new int[ids.length];
+        int suffix = suffixOf(ids, writer.text);
+        long[] predecessors = new long[2 * writer.origins.slotsFor(ids.length)];
+        Dictionary known = new Dictionary(ids.length / 2);
+        Cells newIds = new Cells(ids.length / 2);
         long[] codes = new long[ids.length];
         for (int i = 0; i < ids.length; i++) {
-            int code = column.successorCode(i, tails);
-            if (code == NEW) {
-                int known = newIds.size();
-                int number = newIds.add(ids[i]);
-                code = number == known ? NEW : REPEATS + number;
-                newRows[known] = rows[i];
+            int slot = 2 * writer.origins.slotOf(rows[i], predecessors.length / 2);
+            boolean continues = follows(ids[i], predecessors[slot + CONTINUES_RUN], suffix, writer.text);
+            if (continues || follows(ids[i], predecessors[slot + STARTS_RUN], suffix, writer.text)) {
+                codes[i] = continues ? CONTINUES_RUN : STARTS_RUN;
+                predecessors[slot + CONTINUES_RUN] = ids[i];
+                continue;
             }
-            codes[i] = code;
-            column.noteRun(i, code);
+            int number = known.add(writer.text, ids[i]);
+            codes[i] = number < newIds.size() ? REPEATS + number : NEW;
+            if (codes[i] == NEW) {
+                newIds.add(ids[i], rows[i]);
+                predecessors[slot + STARTS_RUN] = ids[i];
+            }
         }
+        writer.packer.out.oneByte(suffix);
         writer.packer.numbers(codes);
-        writer.write(newIds.entries(), Arrays.copyOf(newRows, newIds.size()));
+        writer.packer.out.varLong(newIds.size());
+        writer.write(newIds);
     }
 
-    static long[] read(int[] rows, TextReader reader) {
-        if (rows.length < TextWriter.LEAST_TO_STYLE) {
-            return reader.read(rows);
+    @Override
+    void append(int row) {
+        int code = codes.below(REPEATS + newCount);
+        int slot = 2 * origins.slotOf(row, predecessors.length >> 1);
+        if (code < NEW) {
+            predecessors[slot + CONTINUES_RUN] = appendSuccessor(predecessors[slot + code]);
+        } else if (code == NEW) {
+            predecessors[slot + STARTS_RUN] = appendNew(row);
+        } else {
+            out.append(out.text, newIds[code - REPEATS]);
         }
-        int[] codes = reader.unpacker.below(REPEATS + rows.length, rows.length);
-        long[] newIds = reader.read(rowsOfNewIds(codes, rows));
-        long[] ids = new long[rows.length];
-        IdColumn column = new IdColumn(reader.text, ids, reader.origins.previousOfWriter(rows));
-        for (int i = 0, seen = 0; i < ids.length; i++) {
-            int code = codes[i];
-            if (isSuccessor(code)) {
-                ids[i] = column.appendSuccessor(column.predecessor(i, code), reader);
-            } else {
-                MalformedException.unless(code - REPEATS < seen, "repeats an id that has not come yet");
-                ids[i] = newIds[code == NEW ? seen++ : code - REPEATS];
-            }
-            column.noteRun(i, code);
-        }
-        return ids;
     }
 
-    private static int[] rowsOfNewIds(int[] codes, int[] rows) {
-        int[] newRows = new int[rows.length];
-        int count = 0;
-        for (int i = 0; i < rows.length; i++) {
-            newRows[count] = rows[i];
-            count += codes[i] == NEW ? 1 : 0;
-        }
-        return Arrays.copyOf(newRows, count);
-    }
-
-    private static boolean isSuccessor(int code) {
-        return code >= CONTINUES_RUN && code < REPEATS;
-    }
-
-    /** Or {@link #NEW} if no code makes it a successor. */
-    private int successorCode(int i, byte[] tails) {
-        if (follows(i, runEndBefore(i), tails)) {
-            return CONTINUES_RUN;
-        }
-        int earlier = previousOfWriter[i];
-        for (int code = STARTS_RUN; code < REPEATS && earlier >= 0; code++, earlier = previousOfWriter[earlier]) {
-            if (follows(i, earlier, tails)) {
-                return code;
-            }
-        }
-        return NEW;
-    }
-
-    private int predecessor(int i, int code) {
-        int earlier = code == CONTINUES_RUN ? runEndBefore(i) : previousOfWriter[i];
-        for (int step = STARTS_RUN; step < code && earlier >= 0; step++) {
-            earlier = previousOfWriter[earlier];
-        }
-        MalformedException.unless(earlier >= 0, "an id follows none");
-        return earlier;
-    }
-
-    private int runEndBefore(int i) {
-        return previousOfWriter[i] < 0 ? -1 : runEnds[previousOfWriter[i]];
-    }
-
-    private void noteRun(int i, int code) {
-        runEnds[i] = isSuccessor(code) ? i : runEndBefore(i);
-    }
-
-    /** The last two characters of each id, read as a number below 100. A successor's is one more. */
-    private byte[] tails() {
-        byte[] tails = new byte[ids.length];
-        for (int i = 0; i < ids.length; i++) {
-            int end = Slices.end(ids[i]);
-            int tens = Slices.length(ids[i]) > 1 ? text[end - 2] & 0xff : 0;
-            tails[i] = (byte) ((10 * tens + (text[end - 1] & 0xff)) % 100);
-        }
-        return tails;
-    }
-
-    /** The tails rule out nearly all others without a visit to their text, which would miss the cache. */
-    private boolean follows(int i, int earlier, byte[] tails) {
-        if (earlier < 0
-                || tails[i] != (tails[earlier] + 1) % 100
-                || Slices.length(ids[i]) != Slices.length(ids[earlier])) {
-            return false;
-        }
-        int id = Slices.offset(ids[i]);
-        int before = Slices.offset(ids[earlier]);
-        int last = Slices.length(ids[i]) - 1;
-        for (; last > 0 && text[before + last] == '9'; last--) {
-            if (text[id + last] != '0') {
-                return false;
-            }
-        }
-        return text[id + last] == (byte) (text[before + last] + 1)
-                && Slices.equal(text, Slices.of(id, last), Slices.of(before, last));
-    }
-
-    private long appendSuccessor(int earlier, TextReader out) {
-        MalformedException.unless(Slices.length(ids[earlier]) > 0, "empty id");
+    private long appendNew(int row) {
+        MalformedException.unless(newCount < newIds.length, "too many new ids");
         int start = out.end();
-        out.append(ids[earlier]);
-        int last = out.end() - 1;
+        newColumn.append(row);
+        newIds[newCount] = out.sliceFrom(start);
+        return newIds[newCount++];
+    }
+
+    private long appendSuccessor(long id) {
+        MalformedException.unless(Slices.length(id) > suffix, "an id follows none");
+        byte[] text = out.text;
+        int start = out.end();
+        out.append(text, id);
+        int last = out.end() - 1 - suffix;
         for (; last > start && text[last] == '9'; last--) {
             text[last] = '0';
         }
-        text[last]++;
+        MalformedException.unless(staysAscii(text[last]++), "an id has no successor");
         return out.sliceFrom(start);
+    }
+
+    private static boolean staysAscii(byte beforeAdding) {
+        return beforeAdding >= 0 && beforeAdding < Byte.MAX_VALUE;
+    }
+
+    /** The fewest bytes after the last digit among the first few ids, or 0 if one of them has no digit. */
+    private static int suffixOf(long[] ids, byte[] text) {
+        int fewest = 0xff;
+        for (int i = 0; i < Math.min(ids.length, 16); i++) {
+            int end = Slices.end(ids[i]);
+            while (end > Slices.offset(ids[i]) && !Syntax.isDigit(text[end - 1])) {
+                end--;
+            }
+            fewest = Math.min(fewest, end > Slices.offset(ids[i]) ? Slices.end(ids[i]) - end : 0);
+        }
+        return fewest;
+    }
+
+    private static boolean follows(long id, long earlier, int suffix, byte[] text) {
+        int last = Slices.length(id) - 1 - suffix;
+        if (Slices.length(id) != Slices.length(earlier) || last < 0) {
+            return false;
+        }
+        int now = Slices.offset(id);
+        int before = Slices.offset(earlier);
+        for (; last > 0 && text[before + last] == '9'; last--) {
+            if (text[now + last] != '0') {
+                return false;
+            }
+        }
+        return text[now + last] == text[before + last] + 1
+                && staysAscii(text[before + last])
+                && Slices.equal(text, Slices.of(now, last), Slices.of(before, last))
+                && Slices.equal(
+                        text,
+                        Slices.of(Slices.end(id) - suffix, suffix),
+                        Slices.of(Slices.end(earlier) - suffix, suffix));
     }
 }

@@ -5,63 +5,87 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.MalformedException;
 
 /**
- * Which cells make up each column of text. A collection's ids are a column, and so is each of its fields, whatever
- * shapes it occurs in. It all follows from the rows' shapes, so none of it is stored.
+ * The rows' shapes, and what follows from them: where each row's cells are, and which column each belongs to. A
+ * collection's ids are a column, and so is each of its fields, whatever shapes it occurs in.
  */
 final class Layout {
     /** @param field null for the ids */
     private record Heading(String collection, @Nullable String field) {}
 
     static final class Column {
+        final int number;
         final boolean holdsIds;
-        int[] rows = {};
+        int size;
 
-        /** Places among the {@link Batch}'s cells. */
-        int[] cells = {};
-
-        private int size;
-
-        private Column(Heading heading) {
-            holdsIds = heading.field() == null;
+        private Column(int number, boolean holdsIds) {
+            this.number = number;
+            this.holdsIds = holdsIds;
         }
     }
+
+    final List<Shape> shapes;
+    final int[] shapeOfRow;
+
+    /** How many rows each shape has. */
+    final int[] rowsOfShape;
+
+    final long[] rawBytesOfShape;
+
+    /** For each row, and for the one after the last, where its cells begin. */
+    final int[] firstCells;
 
     /** In order of first mention among the shapes. */
     final List<Column> columns = new ArrayList<>();
 
-    private final Map<Heading, Column> byHeading = new HashMap<>();
+    final Column[][] columnsOfShape;
 
-    /** @param rowsOfShape the rows grouped by {@code shapeIndexes} */
-    Layout(List<Shape> shapes, int[] shapeIndexes, int[][] rowsOfShape) {
-        Column[][] columnsOfShape = new Column[shapes.size()][];
+    Layout(List<Shape> shapes, int[] shapeOfRow) {
+        this.shapes = List.copyOf(shapes);
+        this.shapeOfRow = shapeOfRow;
+        this.rowsOfShape = new int[shapes.size()];
+        this.rawBytesOfShape = new long[shapes.size()];
+        this.firstCells = new int[shapeOfRow.length + 1];
+        this.columnsOfShape = new Column[shapes.size()][];
+        Map<Heading, Column> byHeading = new HashMap<>();
         for (int shape = 0; shape < shapes.size(); shape++) {
-            columnsOfShape[shape] = columnsOf(shapes.get(shape));
+            columnsOfShape[shape] = columnsOf(shapes.get(shape), byHeading);
+            rawBytesOfShape[shape] = shapes.get(shape).rawBytes();
+        }
+        placeRows();
+        for (int shape = 0; shape < shapes.size(); shape++) {
+            MalformedException.unless(rowsOfShape[shape] > 0, "a shape is not used");
             for (Column column : columnsOfShape[shape]) {
-                column.size += rowsOfShape[shape].length;
-            }
-        }
-        for (Column column : columns) {
-            column.rows = new int[column.size];
-            column.cells = new int[column.size];
-            column.size = 0;
-        }
-        for (int row = 0, cell = 0; row < shapeIndexes.length; row++) {
-            for (Column column : columnsOfShape[shapeIndexes[row]]) {
-                column.rows[column.size] = row;
-                column.cells[column.size++] = cell++;
+                column.size += rowsOfShape[shape];
             }
         }
     }
 
-    private Column[] columnsOf(Shape shape) {
+    /** What the shapes add to {@link Block#rawBytes}. Unless that is within bounds, the cells may have overflowed. */
+    long rawBytes() {
+        long total = 0;
+        for (int shape = 0; shape < rowsOfShape.length; shape++) {
+            total += rowsOfShape[shape] * rawBytesOfShape[shape];
+        }
+        return total;
+    }
+
+    private void placeRows() {
+        for (int row = 0, cell = 0; row < shapeOfRow.length; row++) {
+            rowsOfShape[shapeOfRow[row]]++;
+            cell += columnsOfShape[shapeOfRow[row]].length;
+            firstCells[row + 1] = cell;
+        }
+    }
+
+    private Column[] columnsOf(Shape shape, Map<Heading, Column> byHeading) {
         Column[] found = new Column[1 + shape.names().size()];
         for (int cell = 0; cell < found.length; cell++) {
-            Heading heading = new Heading(
-                    shape.collection(), cell == 0 ? null : shape.names().get(cell - 1));
-            found[cell] = byHeading.computeIfAbsent(heading, _ -> {
-                columns.add(new Column(heading));
+            String field = cell == 0 ? null : shape.names().get(cell - 1);
+            found[cell] = byHeading.computeIfAbsent(new Heading(shape.collection(), field), _ -> {
+                columns.add(new Column(columns.size(), field == null));
                 return columns.getLast();
             });
         }

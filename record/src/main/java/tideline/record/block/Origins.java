@@ -2,50 +2,43 @@ package tideline.record.block;
 
 /**
  * Who made each row of a block, and when. Both are decoded before any id or value, and are the best clues to them.
- * One thread at a time.
+ *
+ * @param times empty if not known
+ * @param timeShift how many low bits of a time are less than a millisecond
  */
-final class Origins {
-    private final int[] spanOfRow;
-    private final long[] millisOfRow;
+record Origins(int writers, int[] writerOfRow, long[] times, int timeShift) {
+    private static final long[] NO_TIMES = {};
 
-    /** For each span, one more than its last place in the column at hand. All zeros between calls. */
-    private final int[] lastPlaces;
-
-    Origins(int spanCount, int[] spanOfRow, long[] millisOfRow) {
-        this.spanOfRow = spanOfRow;
-        this.millisOfRow = millisOfRow;
-        this.lastPlaces = new int[spanCount];
+    static Origins untimed(int writers, int[] writerOfRow) {
+        return new Origins(writers, writerOfRow, NO_TIMES, 0);
     }
 
-    static Origins of(Tags tags, long[] millisOfRow) {
-        return new Origins(tags.spans.size(), tags.spanOfRow, millisOfRow);
+    /** There seems to be one writer, whatever the array comes to hold. */
+    static Origins unknown(int[] writerOfRow) {
+        return untimed(1, writerOfRow);
     }
 
-    /** For the stamps themselves: every time counts as 0. */
-    static Origins untimed(Tags tags) {
-        return of(tags, new long[0]);
-    }
-
-    /** For the tags themselves: there also seems to be one writer. */
-    static Origins unknown(int rowCount) {
-        return new Origins(1, new int[rowCount], new long[0]);
+    static int[] allRows(int count) {
+        int[] rows = new int[count];
+        for (int row = 0; row < count; row++) {
+            rows[row] = row;
+        }
+        return rows;
     }
 
     long millis(int row) {
-        return millisOfRow.length == 0 ? 0 : millisOfRow[row];
+        return times.length == 0 ? 0 : times[row] >>> timeShift;
     }
 
-    /** For each of these rows, the place among them of the same writer's previous one, or -1. */
-    int[] previousOfWriter(int[] rows) {
-        int[] previous = new int[rows.length];
-        for (int place = 0; place < rows.length; place++) {
-            int span = spanOfRow[rows[place]];
-            previous[place] = lastPlaces[span] - 1;
-            lastPlaces[span] = place + 1;
-        }
-        for (int row : rows) {
-            lastPlaces[spanOfRow[row]] = 0;
-        }
-        return previous;
+    /**
+     * How many slots a column of this size has for what it remembers of each writer. Writers share slots where they
+     * outnumber the column, which costs a few bits, and bounds what a block of many columns makes a reader allocate.
+     */
+    int slotsFor(int count) {
+        return Integer.highestOneBit(Math.max(1, Math.min(2 * writers - 1, count)));
+    }
+
+    int slotOf(int row, int slots) {
+        return writerOfRow[row] & (slots - 1);
     }
 }

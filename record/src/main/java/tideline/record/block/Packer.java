@@ -16,9 +16,6 @@ final class Packer implements AutoCloseable {
     /** Stands where the width would. */
     static final int BUCKETED = 65;
 
-    /** The longest column, which bounds what a reader can be made to allocate at once. */
-    static final int MAX_NUMBERS = 1 << 20;
-
     /** Below this zstd costs more than it saves, and tiny blocks never have to set it up. */
     private static final int LEAST_TO_COMPRESS = 128;
 
@@ -41,7 +38,7 @@ final class Packer implements AutoCloseable {
         if (width == 0) {
             out.oneByte(0);
         } else if (!tryBuckets(values, least, Bits.bytesFor((long) width * values.length))) {
-            Bits bits = Bits.empty((long) width * values.length);
+            Bits bits = new Bits((long) width * values.length);
             for (long value : values) {
                 bits.put(value - least, width);
             }
@@ -68,16 +65,7 @@ final class Packer implements AutoCloseable {
         }
     }
 
-    /** How many low bits of its numbers a bucket leaves out. Those below 8 have a bucket each. */
-    static int bitsLeftBy(int bucket) {
-        return Math.max(0, (bucket >> 2) - 1);
-    }
-
-    static long lowestIn(int bucket) {
-        int bitsLeft = bitsLeftBy(bucket);
-        return (long) (bucket - 4 * bitsLeft) << bitsLeft;
-    }
-
+    /** Numbers below 8 have a bucket each. */
     private static int bucketOf(long value) {
         int bitsLeft = Bits.widthOf(value >>> 3);
         return 4 * bitsLeft + (int) (value >>> bitsLeft);
@@ -95,12 +83,13 @@ final class Packer implements AutoCloseable {
         if (packed.size() + Bits.bytesFor(bitCount) >= bytesToBeat) {
             return false;
         }
-        Bits bits = Bits.empty(bitCount);
+        Bits bits = new Bits(bitCount);
         for (long value : values) {
             int bitsLeft = Bits.widthOf((value - least) >>> 3);
             bits.put((value - least) & ((1L << bitsLeft) - 1), bitsLeft);
         }
-        bits.writeTo(out.oneByte(BUCKETED).raw(packed.buffer(), 0, packed.size()));
+        bits.writeTo(
+                out.oneByte(BUCKETED).raw(packed.buffer(), 0, packed.size()).varLong(Bits.bytesFor(bitCount)));
         return true;
     }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import tideline.clock.ByteWriter;
 import tideline.clock.LongTable;
-import tideline.clock.MalformedException;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
 import tideline.record.Replaced;
@@ -22,12 +21,12 @@ final class ReplacedColumns {
 
     private final Spans spans;
     private final int[] spanOfRow;
-    private final int[][] rowsOfShape;
+    private final Layout layout;
 
-    ReplacedColumns(Tags tags, int[][] rowsOfShape) {
+    ReplacedColumns(Tags tags, Layout layout) {
         this.spans = tags.spans;
         this.spanOfRow = tags.spanOfRow;
-        this.rowsOfShape = rowsOfShape;
+        this.layout = layout;
     }
 
     void write(Replacements replacements, Packer packer, ByteWriter literals) {
@@ -43,11 +42,7 @@ final class ReplacedColumns {
             return;
         }
         scopes.keySet().forEach(scope -> Names.write(scope.fields(), literals.bool(scope.presence())));
-        for (int[] rows : rowsOfShape) {
-            long[] counts = new long[rows.length];
-            Arrays.setAll(counts, i -> replacements.count(rows[i]));
-            packer.numbers(counts);
-        }
+        writeCounts(replacements, packer);
         packer.numbers(scopeColumn);
         writeTags(replacements, packer);
     }
@@ -62,14 +57,20 @@ final class ReplacedColumns {
             scopes[i] = new Scope(names.read(), presence);
         }
         int[] firsts = readFirsts(unpacker, maxEntries);
-        int[] scopeColumn = unpacker.below(scopes.length, firsts[spanOfRow.length]);
-        Tag[] tags = readTags(firsts, unpacker);
-        Replaced[] entries = new Replaced[tags.length];
-        for (int i = 0; i < entries.length; i++) {
-            Scope scope = scopes[scopeColumn[i]];
-            entries[i] = new Replaced(tags[i], scope.fields(), scope.presence());
+        return new Replacements(firsts, readEntries(firsts, scopes, unpacker));
+    }
+
+    private void writeCounts(Replacements replacements, Packer packer) {
+        long[][] counts = new long[layout.rowsOfShape.length][];
+        Arrays.setAll(counts, shape -> new long[layout.rowsOfShape[shape]]);
+        int[] sizes = new int[counts.length];
+        for (int row = 0; row < spanOfRow.length; row++) {
+            int shape = layout.shapeOfRow[row];
+            counts[shape][sizes[shape]++] = replacements.count(row);
         }
-        return new Replacements(firsts, entries);
+        for (long[] column : counts) {
+            packer.numbers(column);
+        }
     }
 
     private void writeTags(Replacements replacements, Packer packer) {
@@ -96,35 +97,34 @@ final class ReplacedColumns {
         packer.numbers(ticks);
     }
 
-    private Tag[] readTags(int[] firsts, Unpacker unpacker) {
+    private Replaced[] readEntries(int[] firsts, Scope[] scopes, Unpacker unpacker) {
+        Replaced[] entries = new Replaced[firsts[spanOfRow.length]];
+        Numbers scopeColumn = unpacker.numbers(entries.length);
         long[] outsiders = new long[unpacker.in.count(Long.BYTES)];
         Arrays.setAll(outsiders, _ -> unpacker.in.fixedLong());
-        Tag[] tags = new Tag[firsts[spanOfRow.length]];
-        int[] clocks = unpacker.below(spans.size() + outsiders.length, tags.length);
-        long[] ticks = unpacker.numbers(tags.length);
+        Numbers clocks = unpacker.numbers(entries.length);
+        Numbers ticks = unpacker.numbers(entries.length);
         long[] latestTicks = ticksBefore();
-        for (int row = 0, i = 0; i < tags.length; row++) {
-            latestTicks[spanOfRow[row]]++;
-            for (; i < firsts[row + 1]; i++) {
-                tags[i] = clocks[i] < spans.size()
-                        ? new Tag(spans.clock(clocks[i]), latestTicks[clocks[i]] - Series.unzigzag(ticks[i]))
-                        : new Tag(outsiders[clocks[i] - spans.size()], ticks[i]);
+        for (int row = 0, i = 0; i < entries.length; i++) {
+            for (; firsts[row] <= i; row++) {
+                latestTicks[spanOfRow[row]]++;
             }
+            int clock = clocks.below(spans.size() + outsiders.length);
+            Tag tag = clock < spans.size()
+                    ? new Tag(spans.clock(clock), latestTicks[clock] - Series.unzigzag(ticks.next()))
+                    : new Tag(outsiders[clock - spans.size()], ticks.next());
+            Scope scope = scopes[scopeColumn.below(scopes.length)];
+            entries[i] = Replacements.checked(new Replaced(tag, scope.fields(), scope.presence()));
         }
-        return tags;
+        return entries;
     }
 
     private int[] readFirsts(Unpacker unpacker, int maxEntries) {
+        Numbers[] counts = new Numbers[layout.rowsOfShape.length];
+        Arrays.setAll(counts, shape -> unpacker.numbers(layout.rowsOfShape[shape]));
         int[] firsts = new int[spanOfRow.length + 1];
-        for (int[] rows : rowsOfShape) {
-            int[] counts = unpacker.below(maxEntries + 1, rows.length);
-            for (int i = 0; i < rows.length; i++) {
-                firsts[rows[i] + 1] = counts[i];
-            }
-        }
-        for (int row = 1; row < firsts.length; row++) {
-            firsts[row] += firsts[row - 1];
-            MalformedException.unless(firsts[row] <= maxEntries, "replaces more than the block declares");
+        for (int row = 0; row < spanOfRow.length; row++) {
+            firsts[row + 1] = firsts[row] + counts[layout.shapeOfRow[row]].below(maxEntries - firsts[row] + 1);
         }
         return firsts;
     }

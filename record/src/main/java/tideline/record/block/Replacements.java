@@ -2,6 +2,8 @@ package tideline.record.block;
 
 import java.util.Arrays;
 import java.util.List;
+import tideline.clock.ByteReader;
+import tideline.clock.MalformedException;
 import tideline.record.Replaced;
 
 /**
@@ -12,6 +14,12 @@ import tideline.record.Replaced;
 record Replacements(int[] firsts, Replaced[] entries) {
     /** Roughly what an entry takes in memory, for {@link Block#rawBytes}. Part of the format. */
     static final int ENTRY_BYTES = 56;
+
+    static Replaced checked(Replaced entry) {
+        long tick = entry.tag().tick();
+        MalformedException.unless(tick > 0 && tick <= ByteReader.MAX_TICK, "replaces an illegal tick");
+        return entry;
+    }
 
     int count(int row) {
         return firsts[row + 1] - firsts[row];

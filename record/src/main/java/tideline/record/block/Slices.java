@@ -61,14 +61,6 @@ final class Slices {
         return equal;
     }
 
-    static boolean isAscii(byte[] text, long slice) {
-        long all = 0;
-        for (int at = 0; at < length(slice); at += Long.BYTES) {
-            all |= word(text, slice, at);
-        }
-        return (all & TOP_BITS) == 0;
-    }
-
     /** Not 0 if any byte of the word is the one given. The lowest bit that is set lies in the first such byte. */
     static long matches(long word, char wanted) {
         long zeroAtMatches = word ^ (LOW_BITS * wanted);

@@ -1,14 +1,15 @@
 package tideline.record.block;
 
+import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 
-/** Each row's stamp, as a series of milliseconds and one of counters. Both calls return what later columns go by. */
+/** Each row's stamp, as a series of milliseconds and one of counters. */
 final class StampColumns {
     private static final long COUNTER_MASK = (1L << Stamps.COUNTER_BITS) - 1;
 
     private StampColumns() {}
 
-    static Origins write(long[] stamps, Tags tags, Packer packer) {
+    static void write(long[] stamps, Tags tags, Packer packer) {
         long[] millis = new long[tags.size()];
         long[] counters = new long[tags.size()];
         long[] lastStamps = new long[tags.spans.size()];
@@ -18,27 +19,26 @@ final class StampColumns {
             counters[row] = (stamps[row] - leastStamp(millis[row], lastStamps[span])) & COUNTER_MASK;
             lastStamps[span] = stamps[row];
         }
-        int[] rows = Groups.all(tags.size());
-        Series.write(millis, rows, Origins.untimed(tags), packer);
-        Origins origins = Origins.of(tags, millis);
+        int[] rows = Origins.allRows(tags.size());
+        Origins origins = Origins.untimed(tags.spans.size(), tags.spanOfRow);
+        Series.write(millis, rows, origins, packer);
         Series.write(counters, rows, origins, packer);
-        return origins;
     }
 
-    /** Fills in {@code stamps}. */
-    static Origins read(long[] stamps, Tags tags, Unpacker unpacker) {
-        int[] rows = Groups.all(tags.size());
-        long[] millis = Series.read(rows, Origins.untimed(tags), unpacker);
-        Origins origins = Origins.of(tags, millis);
-        long[] counters = Series.read(rows, origins, unpacker);
+    static long[] read(Tags tags, Unpacker unpacker) {
+        long[] stamps = new long[tags.size()];
+        Origins origins = Origins.untimed(tags.spans.size(), tags.spanOfRow);
+        Series millisColumn = new Series(stamps.length, origins, unpacker);
+        Series counters = new Series(stamps.length, origins, unpacker);
         long[] lastStamps = new long[tags.spans.size()];
         for (int row = 0; row < stamps.length; row++) {
             int span = tags.spanOfRow[row];
-            long counter = (counters[row] + leastStamp(millis[row], lastStamps[span])) & COUNTER_MASK;
-            stamps[row] = (millis[row] << Stamps.COUNTER_BITS) | counter;
-            lastStamps[span] = stamps[row];
+            long millis = millisColumn.next(row);
+            long counter = (counters.next(row) + leastStamp(millis, lastStamps[span])) & COUNTER_MASK;
+            stamps[row] = lastStamps[span] = millis << Stamps.COUNTER_BITS | counter;
+            MalformedException.unless(Stamps.isLegal(stamps[row]), "illegal stamp");
         }
-        return origins;
+        return stamps;
     }
 
     /** What the stamp is unless another writer's pushed it up, so that the stored counter is nearly always 0. */

@@ -7,8 +7,8 @@ import java.util.HexFormat;
  * Says whether bytes are legal as an id or a value. Whatever lets a client's write in must be at least as strict.
  *
  * <p>Every replica runs this on every value, and most values are a few digits, which a JSON library would take ten
- * times as long to set up for as this takes to check. Each private method returns the position after what it matched,
- * or {@link #BAD}.
+ * times as long to set up for as this takes to check. Each method for a part of the grammar returns the position
+ * after what it matched, or {@link #BAD}.
  */
 public final class Syntax {
     /** Past every end, so that a failure falls through all later bounds checks. */
@@ -110,7 +110,7 @@ public final class Syntax {
         return at > start ? at : BAD;
     }
 
-    private static int string(byte[] text, int quote, int end) {
+    static int string(byte[] text, int quote, int end) {
         for (int at = plainWords(text, quote + 1, end); at < end; ) {
             byte next = text[at];
             if (next >= ' ' && next != '"' && next != '\\') {
@@ -178,7 +178,7 @@ public final class Syntax {
         return at + word.length();
     }
 
-    private static int spaces(byte[] text, int start, int end) {
+    static int spaces(byte[] text, int start, int end) {
         int at = start;
         while (is(text, at, end, ' ') || is(text, at, end, '\t')) {
             at++;

@@ -11,8 +11,6 @@ import tideline.clock.Spans;
 
 /** The tag of every row. Ticks need no storing: a clock's rows count up from the first tick of its span. */
 final class Tags {
-    private static final int MAGNITUDES = Bits.widthOf(Block.MAX_WRITES);
-
     final Spans spans;
     final int[] spanOfRow;
     private final int[] placeInSpan;
@@ -45,30 +43,34 @@ final class Tags {
 
     void writeTo(Packer packer) {
         int[] busiest = busiestFirst(spans);
-        long[] rankOfSpan = new long[busiest.length];
+        int[] rankOfSpan = new int[busiest.length];
         for (int rank = 0; rank < busiest.length; rank++) {
             rankOfSpan[busiest[rank]] = rank;
         }
-        Series.write(Groups.pick(rankOfSpan, spanOfRow), Groups.all(size()), Origins.unknown(size()), packer);
+        long[] ranks = new long[size()];
+        for (int row = 0; row < ranks.length; row++) {
+            ranks[row] = rankOfSpan[spanOfRow[row]];
+        }
+        Series.write(ranks, Origins.allRows(size()), Origins.unknown(spanOfRow), packer);
     }
 
     static Tags readFrom(Unpacker unpacker, Spans spans) {
-        int size = (int) spans.writeCount();
-        long[] ranks = Series.read(Groups.all(size), Origins.unknown(size), unpacker);
-        return new Tags(spans, Groups.pick(busiestFirst(spans), Unpacker.below(spans.size(), ranks)));
+        int[] busiest = busiestFirst(spans);
+        int[] spanOfRow = new int[(int) spans.writeCount()];
+        Series ranks = new Series(spanOfRow.length, Origins.unknown(spanOfRow), unpacker);
+        for (int row = 0; row < spanOfRow.length; row++) {
+            spanOfRow[row] = busiest[Numbers.below(busiest.length, ranks.next(row))];
+        }
+        return new Tags(spans, spanOfRow);
     }
 
     /** The spans by falling magnitude of their length, which gives busy writers the short codes. */
     private static int[] busiestFirst(Spans spans) {
-        int[] idleness = new int[spans.size()];
-        Arrays.setAll(idleness, span -> MAGNITUDES - Bits.widthOf(length(spans, span)));
-        int[] order = new int[idleness.length];
-        int size = 0;
-        for (int[] group : Groups.of(idleness, MAGNITUDES)) {
-            System.arraycopy(group, 0, order, size, group.length);
-            size += group.length;
+        int[] lengths = new int[spans.size()];
+        for (int span = 0; span < lengths.length; span++) {
+            lengths[span] = (int) length(spans, span);
         }
-        return order;
+        return Ranking.of(lengths);
     }
 
     private static long length(Spans spans, int span) {
@@ -121,7 +123,11 @@ final class Tags {
                 }
             }
             Spans spans = new Spans(sorted, firsts, lasts, openings);
-            return new Tags(spans, Groups.pick(spanOfPlace, Arrays.copyOf(placeOfRow, size)));
+            int[] spanOfRow = new int[size];
+            for (int row = 0; row < size; row++) {
+                spanOfRow[row] = spanOfPlace[placeOfRow[row]];
+            }
+            return new Tags(spans, spanOfRow);
         }
     }
 }

@@ -1,62 +1,95 @@
 package tideline.record.block;
 
-import tideline.clock.MalformedException;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ByteWriter;
 
 /**
- * A value's text with <i>holes</i> where its numbers were: {@code {"at":"2027-01-04","mm":3.25}} is
- * {@code {"at":"#-#-#","mm":#.#}}.
+ * A value's text with {@link Hole}s where its numbers were: {@code {"on":"2027-01-04","mm":3.25}} is
+ * {@code {"on":"#-#-#","mm":#.#}}. An instance reads the values that fit one.
  */
-final class Template {
-    /** The marks for holes. Neither byte occurs in UTF-8. */
-    static final byte DECIMAL = (byte) 0xff;
+final class Template extends TextColumn {
+    private final Hole[] holes;
+    private final long tail;
 
-    static final byte HEX = (byte) 0xfe;
+    /** What each value has yet to be checked for. Usually nothing, since every way of filling the holes is legal. */
+    private final Content unproven;
 
-    static final int MAX_HOLES = 64;
+    private Template(Hole[] holes, long tail, Content unproven, TextReader reader) {
+        super(reader);
+        this.holes = holes;
+        this.tail = tail;
+        this.unproven = unproven;
+    }
 
-    /** The text before each hole, and then that after the last. */
-    private final long[] literals;
-
-    Template(byte[] text, long slice) {
-        Longs parts = new Longs(2);
-        int start = Slices.offset(slice);
-        for (int at = start; at < Slices.end(slice); at++) {
-            if (isMark(text[at])) {
-                parts.add(Slices.of(start, at - start));
-                start = at + 1;
-                MalformedException.unless(parts.size() <= MAX_HOLES, "too many holes");
-            }
+    static TextColumn open(int count, Content content, TextReader reader) {
+        byte[] text = reader.literalText;
+        long template = reader.literal();
+        int start = Slices.offset(template);
+        int end = Slices.end(template);
+        List<Hole> holes = new ArrayList<>();
+        for (int at = nextMark(text, start, end); at < end; at = nextMark(text, start, end)) {
+            int marks = marksOfHole(text, at, end);
+            reader.spend(1, count);
+            holes.add(new Hole(Slices.of(start, at - start), text[at], marks, count, reader));
+            start = at + marks;
         }
-        parts.add(Slices.of(start, Slices.end(slice) - start));
-        literals = parts.toArray();
+        long tail = Slices.of(start, end - start);
+        boolean proven = (holes.isEmpty() || !hasEscape(text, template)) && allowsWorstCase(content, text, holes, tail);
+        return proven && holes.size() == 1 && start == end
+                ? holes.getFirst()
+                : new Template(holes.toArray(Hole[]::new), tail, proven ? Content.BYTES : content, reader);
     }
 
-    static boolean isMark(byte character) {
-        return character == DECIMAL || character == HEX;
-    }
-
-    int holeCount() {
-        return literals.length - 1;
-    }
-
-    /** Makes the text of each of this template's values, and puts its slice at its place among the column's. */
-    void fill(Hole[] holes, int[] places, long[] values, TextReader out) {
-        for (int member = 0; member < places.length; member++) {
-            values[places[member]] = holes.length == 0 ? literals[0] : append(holes, member, out);
-        }
-    }
-
-    private long append(Hole[] holes, int member, TextReader out) {
+    @Override
+    void append(int row) {
         int start = out.end();
-        for (int hole = 0; hole < holes.length; hole++) {
-            out.append(literals[hole]);
-            if (out.text[Slices.end(literals[hole])] == DECIMAL) {
-                holes[hole].appendDecimal(member, out);
-            } else {
-                holes[hole].appendHex(member, out);
+        for (Hole hole : holes) {
+            hole.append(row);
+        }
+        if (Slices.length(tail) > 0) {
+            out.append(out.literalText, tail);
+        }
+        if (unproven != Content.BYTES) {
+            unproven.require(out.text, start, out.end() - start);
+        }
+    }
+
+    private static boolean allowsWorstCase(Content content, byte[] text, List<Hole> holes, long tail) {
+        ByteWriter probe = new ByteWriter();
+        for (Hole hole : holes) {
+            probe.raw(text, Slices.offset(hole.before()), Slices.length(hole.before()));
+            probe.raw(hole.worstCase().getBytes(US_ASCII));
+        }
+        probe.raw(text, Slices.offset(tail), Slices.length(tail));
+        return content.allows(probe.buffer(), 0, probe.size());
+    }
+
+    private static boolean hasEscape(byte[] text, long template) {
+        for (int at = Slices.offset(template); at < Slices.end(template); at++) {
+            if (text[at] == '\\') {
+                return true;
             }
         }
-        out.append(literals[holes.length]);
-        return out.sliceFrom(start);
+        return false;
+    }
+
+    private static int nextMark(byte[] text, int from, int end) {
+        int at = from;
+        while (at < end && !Hole.isMark(text[at])) {
+            at++;
+        }
+        return at;
+    }
+
+    private static int marksOfHole(byte[] text, int at, int end) {
+        boolean hex = text[at] == Hole.LOWER_HEX || text[at] == Hole.UPPER_HEX;
+        int marks = 1;
+        while (hex && marks < Hole.MAX_HEX_WIDTH && at + marks < end && text[at + marks] == text[at]) {
+            marks++;
+        }
+        return marks;
     }
 }

@@ -2,75 +2,75 @@ package tideline.record.block;
 
 /**
  * A column whose values fit a few {@link Template}s: numbers, dates, coded ids, UUIDs, words from a short list, and
- * objects made of such things. It holds the templates, which one each value fits, and a {@link Series} for every hole.
+ * objects made of such things. It holds which template each value fits, and then each template with its holes.
  */
-final class TemplateColumn {
+final class TemplateColumn extends TextColumn {
     private static final int MAX_MEAN_LENGTH = 2048;
 
     /** How many new templates to put up with at first, before half the values must fit a known one. */
     private static final int PATIENCE = 24;
 
-    private TemplateColumn() {}
+    /** Beyond the first few, a hole has to be filled this often on average to repay its own bytes and time. */
+    private static final int LEAST_MEAN_FILLS = 32;
+
+    private final Numbers templateOfValue;
+    private final TextColumn[] templates;
+
+    private TemplateColumn(Numbers templateOfValue, TextColumn[] templates, TextReader reader) {
+        super(reader);
+        this.templateOfValue = templateOfValue;
+        this.templates = templates;
+    }
+
+    static TextColumn open(int count, Content content, TextReader reader) {
+        int templateCount = (int) reader.unpacker.in.upTo(count);
+        reader.spend(templateCount, 0);
+        if (templateCount == 1) {
+            return Template.open(count, content, reader);
+        }
+        Numbers templateOfValue = reader.unpacker.numbers(count);
+        Numbers sizes = reader.unpacker.numbers(templateCount);
+        TextColumn[] templates = new TextColumn[templateCount];
+        for (int i = 0; i < templateCount; i++) {
+            templates[i] = Template.open(sizes.below(count + 1), content, reader);
+        }
+        return new TemplateColumn(templateOfValue, templates, reader);
+    }
 
     /** Writes nothing, and returns false, if the values have too little in common. */
     static boolean tryWrite(long[] values, int[] rows, TextWriter writer) {
-        long totalLength = Slices.totalLength(values);
-        if (totalLength > (long) MAX_MEAN_LENGTH * values.length) {
+        if (Slices.totalLength(values) > (long) MAX_MEAN_LENGTH * values.length) {
             return false;
         }
-        TemplateCutter cutter = new TemplateCutter(writer.text, values.length, (int) totalLength);
-        int[] templateOf = new int[values.length];
-        int[] firstHoles = new int[values.length];
+        TemplateTable table = new TemplateTable(writer.text, values.length);
+        long[] templateOfValue = new long[values.length];
         for (int i = 0; i < values.length; i++) {
-            firstHoles[i] = cutter.numbers.size();
-            templateOf[i] = cutter.cut(values[i]);
-            if (templateOf[i] < 0 || cutter.templates.size() > Math.min(PATIENCE + i / 2, values.length / 2)) {
+            int known = table.size();
+            templateOfValue[i] = table.add(values[i], rows[i]);
+            if (templateOfValue[i] < 0 || (table.size() > known && hasTooMany(table, i + 1, values.length))) {
                 return false;
             }
         }
-        long[] templates = cutter.templates.entries();
-        writer.begin(TextWriter.Style.TEMPLATES);
-        writer.packer.out.varLong(templates.length);
-        writer.plain(cutter.templateText, templates);
-        if (templates.length > 1) {
-            writer.packer.numbers(templateOf);
+        if (!writer.begin(TextWriter.Style.TEMPLATES, (long) table.size() + table.holes(), table.numbers())) {
+            return false;
         }
-        int[][] groups = Groups.of(templateOf, templates.length);
-        for (int t = 0; t < templates.length; t++) {
-            int holeCount = new Template(cutter.templateText, templates[t]).holeCount();
-            writeHoles(cutter, holeCount, Groups.select(firstHoles, groups[t]), Groups.select(rows, groups[t]), writer);
+        writer.packer.out.varLong(table.size());
+        if (table.size() > 1) {
+            writer.packer.numbers(templateOfValue);
+            writer.packer.numbers(table.sizes());
         }
+        table.writeTo(writer);
         return true;
     }
 
-    static long[] read(int[] rows, TextReader reader) {
-        long[] templates = reader.plain((int) reader.unpacker.in.upTo(rows.length));
-        int[][] groups = templates.length == 1
-                ? new int[][] {Groups.all(rows.length)}
-                : Groups.of(reader.unpacker.below(templates.length, rows.length), templates.length);
-        long[] values = new long[rows.length];
-        for (int t = 0; t < templates.length; t++) {
-            Template template = new Template(reader.text, templates[t]);
-            int[] memberRows = Groups.select(rows, groups[t]);
-            Hole[] holes = new Hole[template.holeCount()];
-            for (int hole = 0; hole < holes.length; hole++) {
-                holes[hole] = Hole.read(memberRows, reader);
-            }
-            template.fill(holes, groups[t], values, reader);
-        }
-        return values;
+    @Override
+    void append(int row) {
+        templates[templateOfValue.below(templates.length)].append(row);
     }
 
-    private static void writeHoles(
-            TemplateCutter cutter, int holeCount, int[] firstHoles, int[] rows, TextWriter writer) {
-        long[] numbers = new long[rows.length];
-        byte[] widths = new byte[rows.length];
-        for (int hole = 0; hole < holeCount; hole++) {
-            for (int i = 0; i < rows.length; i++) {
-                numbers[i] = cutter.numbers.get(firstHoles[i] + hole);
-                widths[i] = cutter.widths.buffer()[firstHoles[i] + hole];
-            }
-            Hole.write(numbers, widths, rows, writer);
-        }
+    private static boolean hasTooMany(TemplateTable table, int seen, int total) {
+        long expectedNumbers = table.numbers() * total / seen;
+        return table.size() > Math.min(PATIENCE + seen / 2, total / 2)
+                || table.holes() > TemplateCutter.MAX_HOLES + expectedNumbers / LEAST_MEAN_FILLS;
     }
 }

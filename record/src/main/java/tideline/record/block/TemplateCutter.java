@@ -1,120 +1,154 @@
 package tideline.record.block;
 
 import java.util.Arrays;
-import tideline.clock.ByteWriter;
 
-/** Cuts the runs of digits, and the groups of any UUID, out of one column's values, leaving {@link Template}s. */
+/** Cuts the numbers out of one value at a time, leaving a {@link Template}. */
 final class TemplateCutter {
-    private static final int[] UUID_GROUPS = {8, 4, 4, 4, 12};
-    private static final int UUID_LENGTH = 36;
+    static final int MAX_HOLES = 64;
 
-    /** The value of each lower-case hexadecimal digit, and -1 for any other byte. */
-    private static final byte[] NIBBLES = new byte[256];
+    /** A shorter run of hexadecimal digits and dashes could as well be a decimal number with its exponent. */
+    private static final int LEAST_HEX_RUN = 24;
+
+    private static final byte DIGIT = 1;
+    private static final byte DASH = 2;
+    private static final byte LOWER = 4;
+    private static final byte UPPER = 8;
+
+    /** Which of those each byte is, or 0 if it has no place in a hexadecimal run. */
+    private static final byte[] KINDS = new byte[256];
 
     static {
-        Arrays.fill(NIBBLES, (byte) -1);
-        for (byte nibble = 0; nibble < 16; nibble++) {
-            NIBBLES[Character.forDigit(nibble, 16)] = nibble;
-        }
+        Arrays.fill(KINDS, '0', '9' + 1, DIGIT);
+        Arrays.fill(KINDS, 'a', 'f' + 1, LOWER);
+        Arrays.fill(KINDS, 'A', 'F' + 1, UPPER);
+        KINDS['-'] = DASH;
     }
 
-    /** The distinct templates so far, end to end, followed by the one being cut. */
-    final byte[] templateText;
+    /** The templates that were kept, end to end, followed by the last one cut. */
+    byte[] templateText = new byte[64];
 
-    final Dictionary templates;
+    /** For each hole of the last value: its mark, its number, and its width, negated if it has leading zeros. */
+    final byte[] marks = new byte[MAX_HOLES];
 
-    /** For every hole of every value: its number, and its width, negated if it has leading zeros. */
-    final Longs numbers;
-
-    final ByteWriter widths;
+    final long[] numbers = new long[MAX_HOLES];
+    final byte[] widths = new byte[MAX_HOLES];
+    int holeCount;
 
     private final byte[] text;
     private int keptEnd;
     private int cutEnd;
-    private int lastNumber;
-    private long lastTemplate = Slices.of(0, -1);
 
-    TemplateCutter(byte[] text, int valueCount, int totalLength) {
+    /** Where the text begins that is not yet in the template. */
+    private int uncut;
+
+    TemplateCutter(byte[] text) {
         this.text = text;
-        this.templateText = new byte[totalLength + Slices.SLACK];
-        this.templates = new Dictionary(templateText, 4);
-        this.numbers = new Longs(valueCount);
-        this.widths = new ByteWriter(valueCount);
     }
 
-    /** Returns the number of the value's template, or -1 if it is not text and has a byte that marks holes. */
-    int cut(long value) {
+    /** False if the value has too many holes, or is not text and has a byte that marks one. */
+    boolean cut(long value) {
         int end = Slices.end(value);
-        int holeLimit = numbers.size() + Template.MAX_HOLES;
+        if (templateText.length - keptEnd < Slices.length(value) + Slices.SLACK) {
+            templateText = Arrays.copyOf(templateText, 2 * (keptEnd + Slices.length(value) + Slices.SLACK));
+        }
         cutEnd = keptEnd;
-        for (int at = Slices.offset(value); at < end; ) {
-            if (isUuid(at, end) && numbers.size() + UUID_GROUPS.length <= holeLimit) {
-                at = cutUuid(at);
-            } else if (Syntax.isDigit(text[at]) && numbers.size() < holeLimit) {
-                at = cutDecimal(at, Math.min(end, at + Digits.MAX_WIDTH));
-            } else if (Template.isMark(text[at])) {
-                return -1;
+        holeCount = 0;
+        uncut = Slices.offset(value);
+        while (uncut < end && holeCount <= MAX_HOLES) {
+            int digit = Digits.start(text, uncut, end);
+            if (digit == end) {
+                copyUpTo(end);
             } else {
-                templateText[cutEnd++] = text[at++];
+                cutAt(digit, end);
             }
         }
-        return numberOf(Slices.of(keptEnd, cutEnd - keptEnd));
+        return holeCount <= MAX_HOLES && !Hole.hasMark(text, value);
     }
 
-    private int numberOf(long template) {
-        if (!Slices.equal(templateText, template, lastTemplate)) {
-            int known = templates.size();
-            lastNumber = templates.add(template);
-            lastTemplate = templates.entry(lastNumber);
-            keptEnd = lastNumber == known ? cutEnd : keptEnd;
+    long template() {
+        return Slices.of(keptEnd, cutEnd - keptEnd);
+    }
+
+    void keepTemplate() {
+        keptEnd = cutEnd;
+    }
+
+    private void cutAt(int digit, int end) {
+        int after = Digits.end(text, digit, Math.min(end, digit + Digits.MAX_WIDTH));
+        boolean mayBeMore =
+                end - uncut >= Instants.LENGTH && (kindAt(after) != 0 || kindAt(Math.max(uncut, digit - 1)) > DASH);
+        if (!mayBeMore || !(cutInstant(digit, end) || cutHexRun(digit, end))) {
+            int width = after - digit;
+            copyUpTo(digit);
+            addHole(Hole.DECIMAL, Digits.parse(text, digit, width), width > 1 && text[digit] == '0' ? -width : width);
+            uncut = after;
         }
-        return lastNumber;
     }
 
-    private int cutDecimal(int start, int limit) {
-        int end = Digits.end(text, start, limit);
-        addHole(Template.DECIMAL, Digits.parse(text, start, end - start), start, end - start);
-        return end;
+    private boolean cutInstant(int start, int end) {
+        long millis = Instants.parse(text, start, end);
+        if (millis >= 0) {
+            copyUpTo(start);
+            addHole(Hole.INSTANT, millis, 0);
+            uncut += Instants.LENGTH;
+        }
+        return millis >= 0;
     }
 
-    private boolean isUuid(int start, int end) {
-        if (end - start < UUID_LENGTH || text[start + 8] != '-') {
+    /** Takes UUIDs, hashes and their like, if the letters are of one case. */
+    private boolean cutHexRun(int digit, int limit) {
+        int start = digit;
+        int end = digit;
+        int kinds = 0;
+        for (; start > uncut && kindAt(start - 1) != 0; start--) {
+            kinds |= kindAt(start - 1);
+        }
+        for (; end < limit && kindAt(end) != 0; end++) {
+            kinds |= kindAt(end);
+        }
+        int letters = kinds & (LOWER | UPPER);
+        if (end - start < LEAST_HEX_RUN || (letters != LOWER && letters != UPPER)) {
             return false;
         }
-        int at = start;
-        for (int width : UUID_GROUPS) {
-            if (hex(at, width) < 0 || (at > start && text[at - 1] != '-')) {
-                return false;
+        copyUpTo(start);
+        while (uncut < end) {
+            if (text[uncut] == '-') {
+                copyUpTo(uncut + 1);
+            } else {
+                cutHex(letters == LOWER ? Hole.LOWER_HEX : Hole.UPPER_HEX, end);
             }
-            at += width + 1;
         }
         return true;
     }
 
-    private int cutUuid(int start) {
-        int at = start;
-        for (int width : UUID_GROUPS) {
-            if (at > start) {
-                templateText[cutEnd++] = text[at++];
-            }
-            addHole(Template.HEX, hex(at, width), at, width);
-            at += width;
-        }
-        return at;
+    private void cutHex(byte mark, int end) {
+        long word = (long) Slices.WORDS.get(text, uncut);
+        int width = Math.min(end - uncut, Long.numberOfTrailingZeros(Slices.matches(word, '-')) >>> 3);
+        Slices.WORDS.set(templateText, cutEnd, (mark & 0xffL) * Slices.LOW_BITS);
+        addHole(mark, Digits.parseHex(word, width), width);
+        cutEnd += width - 1;
+        uncut += width;
     }
 
-    /** Negative unless all are digits. */
-    private long hex(int start, int width) {
-        long number = 0;
-        for (int at = start; at < start + width; at++) {
-            number = number << 4 | NIBBLES[text[at] & 0xff];
-        }
-        return number;
+    private int kindAt(int at) {
+        return KINDS[text[at] & 0xff];
     }
 
-    private void addHole(byte mark, long number, int start, int width) {
+    private void copyUpTo(int end) {
+        if (end > uncut) {
+            Slices.copy(text, Slices.of(uncut, end - uncut), templateText, cutEnd);
+            cutEnd += end - uncut;
+            uncut = end;
+        }
+    }
+
+    private void addHole(byte mark, long number, int width) {
         templateText[cutEnd++] = mark;
-        numbers.add(number);
-        widths.oneByte(width > 1 && text[start] == '0' ? -width : width);
+        if (holeCount < MAX_HOLES) {
+            marks[holeCount] = mark;
+            numbers[holeCount] = number;
+            widths[holeCount] = (byte) width;
+        }
+        holeCount++;
     }
 }

@@ -4,46 +4,61 @@ import tideline.clock.ByteReader;
 import tideline.clock.MalformedException;
 import tideline.record.block.TextWriter.Style;
 
-/**
- * Reads what a {@link TextWriter} wrote, as slices of one array that never grows. The literals are at its front, and
- * are used where they lie. Text that has to be put together is added after them.
- */
+/** Opens the columns that a {@link TextWriter} wrote, and holds the text that they make in an array that never grows. */
 final class TextReader {
     private static final Style[] STYLES = Style.values();
 
-    final byte[] text;
-    Origins origins;
     final Unpacker unpacker;
-    private final ByteReader literals;
+    final byte[] literalText;
+
+    /** Reads from {@link #literalText}. */
+    final ByteReader literals;
+
+    final byte[] text;
+    Origins origins = Origins.unknown(new int[0]);
+    private final Allowance allowance = new Allowance();
+    private int depth;
     private int end;
 
-    /** @param literals reads from {@code text}, and ends where the free room begins */
-    TextReader(byte[] text, ByteReader literals, Origins origins, Unpacker unpacker) {
-        this.text = text;
-        this.literals = literals;
-        this.origins = origins;
+    /** Reads the two sizes and the literals, which come before all columns. */
+    TextReader(Unpacker unpacker, int maxLiteralBytes, int maxTextBytes) {
+        int literalBytes = (int) unpacker.in.upTo(maxLiteralBytes);
         this.unpacker = unpacker;
-        this.end = literals.position() + literals.remaining();
+        this.literalText = new byte[literalBytes + Slices.SLACK];
+        this.literals = new ByteReader(literalText, 0, literalBytes);
+        this.text = new byte[(int) unpacker.in.upTo(maxTextBytes) + Slices.SLACK];
+        unpacker.bytes(literalText, literalBytes);
     }
 
-    long[] read(int[] rows) {
-        if (rows.length < TextWriter.LEAST_TO_STYLE) {
-            return plain(rows.length);
-        }
-        return switch (STYLES[(int) unpacker.in.upTo(STYLES.length - 1)]) {
-            case PLAIN -> plain(rows.length);
-            case TEMPLATES -> TemplateColumn.read(rows, this);
-            case WORDS -> WordColumn.read(rows.length, this);
+    TextColumn open(int count, Content content) {
+        Style style =
+                count < TextWriter.LEAST_TO_STYLE ? Style.PLAIN : STYLES[(int) unpacker.in.upTo(STYLES.length - 1)];
+        MalformedException.unless(depth++ <= TextWriter.MAX_DEPTH, "columns are nested too deeply");
+        TextColumn column = switch (style) {
+            case PLAIN -> new PlainColumn(count, content, this);
+            case TEMPLATES -> TemplateColumn.open(count, content, this);
+            case WORDS -> new WordColumn(count, content, this);
+            case MEMBERS -> new MemberColumn(count, content, this);
+            case MIXED -> new MixedColumn(count, content, this);
         };
+        depth--;
+        return column;
     }
 
-    long[] plain(int count) {
-        long[] slices = unpacker.numbers(count);
-        for (int i = 0; i < count; i++) {
-            int length = Math.clamp(slices[i], -1, Integer.MAX_VALUE);
-            slices[i] = Slices.of(literals.skip(length), length);
-        }
-        return slices;
+    /** Reads how many numbers or values an inner column has. */
+    int count() {
+        return (int) unpacker.in.upTo(Allowance.MAX_NUMBERS);
+    }
+
+    /** See {@link Allowance#take}. */
+    void spend(long parts, long numbers) {
+        MalformedException.unless(allowance.take(parts, numbers), "the columns are too intricate");
+    }
+
+    /** The next of the literals that {@link TextWriter#literal} wrote, as a slice of {@link #literalText}. */
+    long literal() {
+        int length = literals.count(1);
+        return Slices.of(literals.skip(length), length);
     }
 
     /** Where the next text will go. */
@@ -55,10 +70,8 @@ final class TextReader {
         return Slices.of(start, end - start);
     }
 
-    void append(long slice) {
-        if (Slices.length(slice) > 0) {
-            Slices.copy(text, slice, text, claim(Slices.length(slice)));
-        }
+    void append(byte[] from, long slice) {
+        Slices.copy(from, slice, text, claim(Slices.length(slice)));
     }
 
     void append(char character) {
@@ -67,8 +80,9 @@ final class TextReader {
 
     /** Takes room at the end for the caller to fill, and returns its offset. */
     int claim(int length) {
-        MalformedException.unless(length <= text.length - Slices.SLACK - end, "more text than the block declares");
-        end += length;
-        return end - length;
+        int start = end;
+        MalformedException.unless(length <= text.length - Slices.SLACK - start, "more text than the block declares");
+        end = start + length;
+        return start;
     }
 }

@@ -10,16 +10,23 @@ final class TextWriter {
     enum Style {
         PLAIN,
         TEMPLATES,
-        WORDS
+        WORDS,
+        MEMBERS,
+        MIXED
     }
 
     /** Smaller columns are always plain, and do not say so. */
     static final int LEAST_TO_STYLE = 6;
 
+    /** How many columns a column may lie within. */
+    static final int MAX_DEPTH = 8;
+
     final byte[] text;
-    final Origins origins;
     final Packer packer;
-    private final ByteWriter literals;
+    final ByteWriter literals;
+    Origins origins;
+    private final Allowance allowance = new Allowance();
+    private int depth;
 
     TextWriter(byte[] text, Origins origins, Packer packer, ByteWriter literals) {
         this.text = text;
@@ -28,26 +35,39 @@ final class TextWriter {
         this.literals = literals;
     }
 
+    void write(Cells cells) {
+        write(cells.slices(), cells.rows());
+    }
+
     /** @param rows the row that each value comes from */
     void write(long[] values, int[] rows) {
         if (values.length < LEAST_TO_STYLE) {
-            plain(text, values);
-        } else if (!TemplateColumn.tryWrite(values, rows, this) && !WordColumn.tryWrite(values, this)) {
-            begin(Style.PLAIN);
-            plain(text, values);
+            PlainColumn.write(values, this);
+            return;
         }
+        boolean mayStyle = depth++ < MAX_DEPTH;
+        boolean styled = mayStyle
+                && (TemplateColumn.tryWrite(values, rows, this)
+                        || MixedColumn.tryWrite(values, rows, this)
+                        || MemberColumn.tryWrite(values, rows, this)
+                        || WordColumn.tryWrite(values, this));
+        if (!styled) {
+            packer.out.oneByte(Style.PLAIN.ordinal());
+            PlainColumn.write(values, this);
+        }
+        depth--;
     }
 
-    void begin(Style style) {
-        packer.out.oneByte(style.ordinal());
+    /** Writes nothing, and returns false, if the {@link Allowance} does not cover the column. */
+    boolean begin(Style style, long parts, long numbers) {
+        boolean allowed = allowance.take(parts, numbers);
+        if (allowed) {
+            packer.out.oneByte(style.ordinal());
+        }
+        return allowed;
     }
 
-    void plain(byte[] source, long[] slices) {
-        long[] lengths = new long[slices.length];
-        for (int i = 0; i < slices.length; i++) {
-            lengths[i] = Slices.length(slices[i]);
-            literals.raw(source, Slices.offset(slices[i]), Slices.length(slices[i]));
-        }
-        packer.numbers(lengths);
+    void literal(byte[] source, long slice) {
+        literals.varLong(Slices.length(slice)).raw(source, Slices.offset(slice), Slices.length(slice));
     }
 }

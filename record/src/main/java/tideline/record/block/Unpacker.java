@@ -2,7 +2,6 @@ package tideline.record.block;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.MalformedException;
@@ -18,36 +17,16 @@ final class Unpacker implements AutoCloseable {
         this.in = new ByteReader(source, from, to - from);
     }
 
-    long[] numbers(int count) {
-        MalformedException.unless(count <= Packer.MAX_NUMBERS, "column is too long");
-        long[] values = new long[count];
+    /** Passes over a column, and returns a reader for it that outlives this one. */
+    Numbers numbers(int count) {
         long least = in.signedLong();
         int width = (int) in.upTo(Packer.BUCKETED);
-        if (width == 0) {
-            Arrays.fill(values, least);
-        } else if (width == Packer.BUCKETED) {
-            readBuckets(values, least);
-        } else {
-            Bits bits = Bits.readFrom(in, source, (long) width * count);
-            for (int i = 0; i < count; i++) {
-                values[i] = least + bits.take(width);
-            }
+        if (width != Packer.BUCKETED) {
+            return new Numbers(source, in.skip(Bits.bytesFor((long) width * count)), least, count, width, null);
         }
-        return values;
-    }
-
-    /** Numbers from 0 up to but not including a bound. */
-    int[] below(int bound, int count) {
-        return below(bound, numbers(count));
-    }
-
-    static int[] below(int bound, long[] numbers) {
-        int[] values = new int[numbers.length];
-        for (int i = 0; i < numbers.length; i++) {
-            MalformedException.unless(numbers[i] >= 0 && numbers[i] < bound, "number out of range");
-            values[i] = (int) numbers[i];
-        }
-        return values;
+        byte[] buckets = new byte[count];
+        bytes(buckets, count);
+        return new Numbers(source, in.skip(in.count(1)), least, count, 0, buckets);
     }
 
     void bytes(byte[] into, int length) {
@@ -71,20 +50,6 @@ final class Unpacker implements AutoCloseable {
     public void close() {
         if (zstd != null) {
             zstd.close();
-        }
-    }
-
-    private void readBuckets(long[] values, long least) {
-        byte[] buckets = new byte[values.length];
-        bytes(buckets, buckets.length);
-        int bitCount = 0;
-        for (byte bucket : buckets) {
-            bitCount += Packer.bitsLeftBy(bucket & 0xff);
-        }
-        Bits bits = Bits.readFrom(in, source, bitCount);
-        for (int i = 0; i < values.length; i++) {
-            int bucket = buckets[i] & 0xff;
-            values[i] = least + Packer.lowestIn(bucket) + bits.take(Packer.bitsLeftBy(bucket));
         }
     }
 }

@@ -1,107 +1,142 @@
 package tideline.record.block;
 
-import java.util.Arrays;
+import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
 
 /**
- * A column of JSON strings, split at spaces. It holds how many words each has, a code for each word, and the text of
- * those that are new. The code is 0 for a new word, and {@code n} for the {@code n}th new one again.
+ * A column of JSON strings, split at spaces. It holds the vocabulary, how many words each value has, and a code for
+ * each word. Words that recur come first in the vocabulary, by {@link Ranking}, and their code is their place from 1.
+ * The code 0 stands for the next of the rest.
+ *
+ * <p>The vocabulary is stored as one JSON string. No escape or character can span a space, so if that string is legal,
+ * then so is any other made of its words.
  */
-final class WordColumn {
-    private final byte[] text;
-    private final Dictionary vocabulary;
-    private final Longs codes;
+final class WordColumn extends TextColumn {
+    /** Where each word begins in the literals, and where one more would. */
+    private final int[] starts;
 
-    private WordColumn(byte[] text, int expectedWords) {
-        this.text = text;
-        this.vocabulary = new Dictionary(text, Math.min(expectedWords / 2, 4_000));
-        this.codes = new Longs(expectedWords);
+    private final int recurring;
+    private final Numbers wordCounts;
+    private final Numbers codes;
+    private int nextSingle;
+
+    WordColumn(int count, Content content, TextReader reader) {
+        super(reader);
+        int total = reader.count();
+        reader.spend(1, total);
+        starts = new int[1 + (int) reader.unpacker.in.upTo(total)];
+        recurring = nextSingle = (int) reader.unpacker.in.upTo(starts.length - 1);
+        long vocabulary = reader.literal();
+        MalformedException.unless(isQuoted(reader.literalText, vocabulary), "the vocabulary is not a string");
+        content.require(reader.literalText, Slices.offset(vocabulary), Slices.length(vocabulary));
+        starts[0] = Slices.offset(vocabulary) + 1;
+        for (int word = 1; word < starts.length; word++) {
+            MalformedException.unless(starts[word - 1] < Slices.end(vocabulary), "too few words");
+            starts[word] = nextSpace(reader.literalText, starts[word - 1], Slices.end(vocabulary) - 1) + 1;
+        }
+        wordCounts = reader.unpacker.numbers(count);
+        codes = reader.unpacker.numbers(total);
     }
 
-    /** Writes nothing, and returns false, unless all are strings or removals, and zstd alone would do worse. */
+    /** Writes nothing, and returns false, unless all are strings, and zstd alone would do worse. */
     static boolean tryWrite(long[] values, TextWriter writer) {
-        WordColumn column = new WordColumn(writer.text, (int) (Slices.totalLength(values) / 6));
+        long totalLength = Slices.totalLength(values);
+        Dictionary vocabulary = new Dictionary((int) Math.min(totalLength / 12, 4_000));
+        Longs words = new Longs((int) (totalLength / 7));
         long[] wordCounts = new long[values.length];
         for (int i = 0; i < values.length; i++) {
-            if (Slices.length(values[i]) > 0) {
-                if (!column.isQuoted(values[i])) {
-                    return false;
-                }
-                wordCounts[i] = column.split(Slices.offset(values[i]) + 1, Slices.end(values[i]) - 1);
+            if (!isQuoted(writer.text, values[i])) {
+                return false;
             }
+            wordCounts[i] = split(writer.text, values[i], vocabulary, words);
         }
-        long[] words = column.vocabulary.entries();
-        long[] codes = column.codes.toArray();
-        boolean fewRepeats = 4 * Slices.totalLength(words) > 3 * Slices.totalLength(values);
-        if (codes.length > Packer.MAX_NUMBERS || fewRepeats || comesInPhrases(codes, words.length)) {
+        long[] codes = words.toArray();
+        boolean fewRepeats = 4 * Slices.totalLength(vocabulary.entries()) > 3 * totalLength;
+        if (fewRepeats
+                || comesInPhrases(codes, vocabulary.size())
+                || !writer.begin(TextWriter.Style.WORDS, 1, codes.length)) {
             return false;
         }
-        writer.begin(TextWriter.Style.WORDS);
-        writer.packer.out.varLong(words.length);
-        writer.plain(writer.text, words);
+        writer.packer.out.varLong(codes.length).varLong(vocabulary.size());
+        int[] codeOfWord = writeVocabulary(vocabulary, codes, writer);
+        for (int i = 0; i < codes.length; i++) {
+            codes[i] = codeOfWord[(int) codes[i]];
+        }
         writer.packer.numbers(wordCounts);
         writer.packer.numbers(codes);
         return true;
     }
 
-    static long[] read(int count, TextReader reader) {
-        long[] words = reader.plain((int) reader.unpacker.in.upTo(Packer.MAX_NUMBERS));
-        int[] wordCounts = reader.unpacker.below(Packer.MAX_NUMBERS + 1, count);
-        long total = Arrays.stream(wordCounts).asLongStream().sum();
-        MalformedException.unless(words.length <= total && total <= Packer.MAX_NUMBERS, "bad count of words");
-        int[] codes = reader.unpacker.below(words.length + 1, (int) total);
-        int newWords = 0;
-        for (int i = 0; i < codes.length; i++) {
-            newWords += codes[i] == 0 ? 1 : 0;
-            codes[i] = codes[i] == 0 ? newWords : codes[i];
+    @Override
+    void append(int row) {
+        out.append('"');
+        int count = wordCounts.below(Integer.MAX_VALUE);
+        MalformedException.unless(count > 0, "a string has no words");
+        for (int i = 0; i < count; i++) {
+            appendWord();
         }
-        MalformedException.unless(newWords == words.length, "bad count of new words");
-        long[] values = new long[count];
-        for (int i = 0, next = 0; i < count; next += wordCounts[i++]) {
-            values[i] = wordCounts[i] == 0 ? Slices.of(0, 0) : join(words, codes, next, next + wordCounts[i], reader);
-        }
-        return values;
+        out.text[out.end() - 1] = '"';
     }
 
-    private static long join(long[] words, int[] codes, int from, int to, TextReader out) {
-        int start = out.end();
-        for (int i = from; i < to; i++) {
-            out.append(i == from ? '"' : ' ');
-            out.append(words[codes[i] - 1]);
+    /** With a space after it. */
+    private void appendWord() {
+        int code = codes.below(recurring + 1);
+        int isSingle = (code - 1) >>> 31;
+        int word = code - 1 + isSingle * (nextSingle + 1);
+        nextSingle += isSingle;
+        MalformedException.unless(word < starts.length - 1, "too few words");
+        out.append(out.literalText, Slices.of(starts[word], starts[word + 1] - starts[word]));
+        out.text[out.end() - 1] = ' ';
+    }
+
+    /** Returns the code of each word. */
+    private static int[] writeVocabulary(Dictionary vocabulary, long[] words, TextWriter writer) {
+        int[] counts = new int[vocabulary.size()];
+        for (long word : words) {
+            counts[(int) word]++;
         }
-        out.append('"');
-        return out.sliceFrom(start);
+        int[] codeOfWord = new int[counts.length];
+        int recurring = 0;
+        ByteWriter string = new ByteWriter(8 * counts.length);
+        for (int word : Ranking.of(counts)) {
+            codeOfWord[word] = counts[word] > 1 ? ++recurring : 0;
+            long slice = vocabulary.entry(word);
+            string.oneByte(string.size() == 0 ? '"' : ' ').raw(writer.text, Slices.offset(slice), Slices.length(slice));
+        }
+        string.oneByte('"');
+        writer.packer.out.varLong(recurring);
+        writer.literal(string.buffer(), Slices.of(0, string.size()));
+        return codeOfWord;
     }
 
     /** Whether words mostly follow the one that they followed last time, as in log lines. zstd finds whole phrases. */
-    private static boolean comesInPhrases(long[] codes, int wordCount) {
-        long[] lastFollower = new long[wordCount + 1];
+    private static boolean comesInPhrases(long[] words, int wordCount) {
+        long[] lastFollower = new long[wordCount];
         int followedAgain = 0;
-        for (int i = 1; i < codes.length; i++) {
-            followedAgain += codes[i] != 0 && lastFollower[(int) codes[i - 1]] == codes[i] ? 1 : 0;
-            lastFollower[(int) codes[i - 1]] = codes[i];
+        for (int i = 1; i < words.length; i++) {
+            followedAgain += lastFollower[(int) words[i - 1]] == words[i] + 1 ? 1 : 0;
+            lastFollower[(int) words[i - 1]] = words[i] + 1;
         }
-        return 3 * followedAgain > codes.length;
+        return 3 * followedAgain > words.length;
     }
 
-    private boolean isQuoted(long value) {
+    private static boolean isQuoted(byte[] text, long value) {
         return Slices.length(value) >= 2 && text[Slices.offset(value)] == '"' && text[Slices.end(value) - 1] == '"';
     }
 
     /** Returns the number of words, of which any may be empty. */
-    private int split(int from, int to) {
-        int before = codes.size();
-        for (int start = from, end; start <= to; start = end + 1) {
-            end = nextSpace(start, to);
-            int known = vocabulary.size();
-            int word = vocabulary.add(Slices.of(start, end - start));
-            codes.add(word == known ? 0 : word + 1);
+    private static int split(byte[] text, long string, Dictionary vocabulary, Longs words) {
+        int before = words.size();
+        int last = Slices.end(string) - 1;
+        for (int start = Slices.offset(string) + 1, end; start <= last; start = end + 1) {
+            end = nextSpace(text, start, last);
+            words.add(vocabulary.add(text, Slices.of(start, end - start)));
         }
-        return codes.size() - before;
+        return words.size() - before;
     }
 
     /** Looks at eight bytes at once, which spares a mispredicted branch for most words. */
-    private int nextSpace(int from, int limit) {
+    private static int nextSpace(byte[] text, int from, int limit) {
         for (int at = from; at < limit; at += Long.BYTES) {
             long found = Slices.matches((long) Slices.WORDS.get(text, at), ' ');
             if (found != 0) {

@@ -3,12 +3,10 @@ package tideline.record.merge;
 import java.util.Arrays;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
-import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.block.ColumnReader;
 import tideline.record.block.ColumnWriter;
 import tideline.record.block.Longs;
-import tideline.record.block.Syntax;
 
 /**
  * The values of a page's versions of one shape, a column for each name. No JSON is empty, so that stands for none. Who
@@ -58,7 +56,7 @@ final class ValueColumns {
     void readFrom(ColumnReader in, int clockCount) {
         int[] rows = upTo(clocks.size());
         in.origins(clockCount, clockOfEach(), millis.toArray());
-        Arrays.setAll(arrived, _ -> in.texts(rows));
+        Arrays.setAll(arrived, _ -> in.values(rows));
     }
 
     /** How many bytes {@link #take} will write. */
@@ -70,7 +68,7 @@ final class ValueColumns {
         return size;
     }
 
-    /** Appends the next version's values, provided that they are legal. */
+    /** Appends the next version's values. */
     void take(byte[] text, ByteWriter out) {
         for (long[] column : arrived) {
             int offset = ColumnReader.offset(column[taken]);
@@ -78,7 +76,6 @@ final class ValueColumns {
             if (length == 0) {
                 Slice.NONE.writeTo(out);
             } else {
-                MalformedException.unless(Syntax.isJson(text, offset, length), "value is not one line of JSON");
                 Slice.write(text, offset, length, out);
             }
         }

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
 import tideline.clock.Spans;
+import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
@@ -115,6 +116,7 @@ class HostileBlockTest {
         } catch (MalformedException _) {
             return;
         }
+        assertLegal(block.batch());
         RandomWrites other = new RandomWrites(-2);
         List<Write> more = other.next(1);
         if (block.spans().indexOf(more.getFirst().tag().clock()) < 0) {
@@ -124,6 +126,20 @@ class HostileBlockTest {
             assertEquals(
                     Stream.concat(block.writes().stream(), more.stream()).toList(),
                     joined.stream().flatMap(part -> part.writes().stream()).toList());
+        }
+    }
+
+    /** A reader proves most values legal without looking at them, so this looks. */
+    private static void assertLegal(Batch batch) {
+        for (int row = 0; row < batch.size(); row++) {
+            assertTrue(Syntax.isUtf8(batch.text(), batch.idOffset(row), batch.idLength(row)));
+            for (Field field : batch.write(row).fields()) {
+                assertTrue(
+                        field.json() instanceof byte[] json
+                                ? Syntax.isJson(json, 0, json.length)
+                                : batch.shape(row).op() == Op.PATCH,
+                        field::toString);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package tideline.record.block;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,8 +26,8 @@ import tideline.record.Write;
 final class RandomWrites {
     private static final List<String> NAMES = List.of("a", "wear", "", "näme", "\"q\"", "😀", "x1", "note", "at");
     private static final List<String> WORDS = List.of("rail", "bolt", "", "ünï", "a\\\"b", "😀", "7", "x\\u00e9", "up");
-    private static final int VALUE_STYLES = 14;
-    private static final int ID_STYLES = 5;
+    private static final int VALUE_STYLES = 18;
+    private static final int ID_STYLES = 6;
 
     final Lineage lineage = new Lineage();
 
@@ -67,6 +68,13 @@ final class RandomWrites {
         return Stream.generate(this::next).limit(count).toList();
     }
 
+    /** Values for one field. */
+    List<String> column(int count) {
+        return Stream.generate(() -> value(style(valueStyles[0], VALUE_STYLES), writers[0]))
+                .limit(count)
+                .toList();
+    }
+
     private Write next() {
         Writer writer = writers[random.nextInt(1 + random.nextInt(writers.length))];
         millis += random.nextInt(3);
@@ -103,6 +111,7 @@ final class RandomWrites {
             case 1 -> Long.toString(writer.counter++);
             case 2 -> uuid();
             case 3 -> "9".repeat(random.nextInt(1, 257));
+            case 4 -> "é/" + Long.toHexString(writer.counter++) + "/state";
             default -> "é/" + words(3);
         };
     }
@@ -122,8 +131,17 @@ final class RandomWrites {
             case 10 -> "[" + repeat(random.nextInt(6), ",", () -> value(random.nextInt(10), writer)) + "]";
             case 11 -> Long.toString(writer.tick * 3);
             case 12 -> "\"2027-%02d-%02d\"".formatted(random.nextInt(1, 13), random.nextInt(1, 29));
+            case 13 -> "\"" + Instant.ofEpochMilli(millis + writer.skewMillis) + '"';
+            case 14 -> '"' + repeat(random.nextInt(1, 5), "", () -> Long.toHexString(random.nextLong())) + '"';
+            case 15 -> "{" + repeat(random.nextInt(5), ", ", () -> member(writer)) + "}";
+            case 16 -> "\"\\u%04d%d\"".formatted(random.nextInt(2_000), random.nextInt(100));
             default -> "42";
         };
+    }
+
+    private String member(Writer writer) {
+        int style = random.nextInt(15);
+        return "\"k:,%c\": %s".formatted('a' + style, value(style, writer));
     }
 
     private Replaced replaced() {
