@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
@@ -82,10 +82,10 @@ final class ContentsView implements RowSource {
     }
 
     @Override
-    public void readFrom(byte[] key, Consumer<Cursor> reader) {
+    public <T> T readFrom(byte[] key, Function<Cursor, T> reader) {
         requireOpen();
         try (DiskCursor onDisk = disk.cursor(key)) {
-            reader.accept(withRuns(onDisk, key));
+            return reader.apply(withRuns(onDisk, key));
         }
     }
 

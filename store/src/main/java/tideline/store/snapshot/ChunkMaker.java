@@ -12,6 +12,7 @@ import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Horizon;
 import tideline.store.SnapshotReader;
 import tideline.store.run.KeyRange;
 import tideline.store.snapshot.Chunk.Kind;
@@ -29,8 +30,10 @@ public final class ChunkMaker implements SnapshotReader {
     private static final int MOST_CHUNK_BYTES = 256 << 10;
 
     private final RowSource source;
-    private final Coverage base;
-    private final int pageBytes;
+
+    @SuppressWarnings("ThreadLocalUsage") // the threads end with this snapshot
+    private final ThreadLocal<Pager> pagers;
+
     private final int threads;
     private final Workers workers;
     private final long snapshot = ThreadLocalRandom.current().nextLong();
@@ -47,8 +50,8 @@ public final class ChunkMaker implements SnapshotReader {
         this.threads = threads;
         this.workers = new Workers("snapshot", threads);
         this.source = source;
-        this.base = base;
-        this.pageBytes = pageBytes;
+        Coverage unchanging = base.copy();
+        this.pagers = ThreadLocal.withInitial(() -> new Pager(new Horizon(unchanging.copy()), map(), pageBytes));
         this.ranges = source.ranges().iterator();
         ByteWriter start = new ByteWriter().fixedLong(source.highestStamp());
         source.applied().writeTo(start);
@@ -70,8 +73,8 @@ public final class ChunkMaker implements SnapshotReader {
     public byte @Nullable [] nextChunk() {
         while (ranges.hasNext() && started.size() < 2 * threads) {
             KeyRange range = ranges.next();
-            Pager pager = new Pager(base.copy(), map(), pageBytes);
-            started.add(workers.supply(() -> pack(range, pager)));
+
+            started.add(workers.supply(() -> pack(range)));
         }
         if (ready.isEmpty() && !started.isEmpty()) {
             // A range that failed stays first in line, so that no later call can pass over it.
@@ -105,12 +108,8 @@ public final class ChunkMaker implements SnapshotReader {
                 Arrays.copyOfRange(first.payload(), from, to));
     }
 
-    private List<Packed> pack(KeyRange range, Pager pager) {
-        source.readFrom(range.from(), rows -> {
-            while (!workers.isClosing() && rows.next() && range.reaches(rows)) {
-                pager.add(rows);
-            }
-        });
-        return pager.finish();
+    private List<Packed> pack(KeyRange range) {
+        return source.readFrom(
+                range.from(), rows -> pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows)));
     }
 }

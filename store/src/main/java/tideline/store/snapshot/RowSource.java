@@ -1,7 +1,7 @@
 package tideline.store.snapshot;
 
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import tideline.store.View;
 import tideline.store.run.Cursor;
 import tideline.store.run.KeyRange;
@@ -14,5 +14,5 @@ public interface RowSource extends View {
     List<KeyRange> ranges();
 
     /** Lends a cursor that starts at a key. Several threads may do so at once. */
-    void readFrom(byte[] key, Consumer<Cursor> reader);
+    <T> T readFrom(byte[] key, Function<Cursor, T> reader);
 }
