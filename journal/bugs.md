@@ -37,3 +37,4 @@
 | The rig gave replicas ports from 16,384 up. On machines whose ephemeral range starts there, an outgoing connection took the port of a killed replica, which then could not restart | two runs of `chaos.rig` that aborted | ports come from below 16,384 |
 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map and the counter moved | the second independent check | it waits for the newest map too |
 | With 2.4 million restarts still in the log, each handshake held the protocol thread for 1.1 s | `bench restarts` | the index is searched from its end: 27 ms |
+| With no TLS and no `--fleet`, a fleet whose depots were wiped or restored several times refused its old trains for good | the simulator: 4 of 100,000 seeds | a fleet is known by its depots' settings, which outlive their disks ([empty-disk.md](empty-disk.md)) |

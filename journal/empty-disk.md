@@ -29,17 +29,26 @@ is one small number in a heartbeat, and costs 64 one-way trips, once.
 both have data) locks out for good a wiped depot that has no peers: it founds a new fleet at once, and may take a write
 before its trains redial.
 
-Our first rule ranked ids by how much company they had had, and let a weaker claim in if its name was known. We knew of one
-hole, and wrote it down rather than closing it. The independent check then failed the rule both ways:
+| rule | how it failed |
+|---|---|
+| A random id, ranked by how much company it has had; a weaker claim is let in if its name is known | Both ways, in the independent check: it merged two fleets with a depot's name in common, and split for ever when a new train reached a wiped depot first. |
+| The same, with former ids, and a reborn depot recognised by a disk younger than our last word from it (c064007) | Several wipes, a restore or a wrong wall clock defeat it: 4 of 100,000 seeds split, with the worst fault left out of them. With wipes and restores in every run and no names, 10 of 2,000. |
+| A fleet is the set of its depots, each known by a hash of its name, address and peers | Chosen. None of the same 2,000. |
 
-| case | should | first rule | now |
-|---|---|---|---|
-| A wiped lone depot takes writes | rejoin | rejoined | rejoins |
-| The same, and a new train reaches it first | rejoin | **split for ever** | rejoins, and so does the new train, at any depot |
-| Another fleet of depots, one with a familiar name | be refused | **merged** | refused, if it was founded in another way or ran at the same time |
+Our mistake, twice, was to keep the identity on the disk and then guess at what had become of it. Only its settings outlive
+a wipe, so they must be the identity. Members pool their sets, and two replicas with data are strangers if theirs are disjoint.
+This needs no clock and no memory of who was met when, and takes half the code.
 
-What tells a reborn depot from a namesake is time: its disk is younger than our last word from that name. A fleet also
-remembers its former ids, for members who were away when it changed. One case cannot be decided by any rule: a namesake,
-founded in the same way, after we last heard the real one. It is let in. And the rule can still be defeated: with a
-peerless depot wiped and restored at random, 7 of 4,000 simulated runs split for good. So none of it applies under TLS, where
-the authority says who belongs, or with `--fleet NAME`. The runbook uses both.
+**Why it cannot split.** A depot founds a fleet only after hearing from all the peers that it lists, and they from theirs. So every founding
+includes the depots at the end of those lists (the hub of a star; everyone in a mesh, ring or chain). Every member with data descends from
+some founding, and so has those depots in its set, whichever disks were wiped or restored since.
+
+**What no rule can do.** Wipe a lone depot, let it take a write, back it up, put its first disk back for a while, and restore
+the backup: its trains now meet a depot of the right name and address, with unknown data, that ran while theirs did. Another fleet's depot with
+the same settings sends them exactly the same bytes, so we must refuse both or neither, and promise 4 says neither. A test of ours used that very sequence to
+*demand* a refusal. It now demands convergence, and the namesake that must be refused has an address of its own.
+
+**The price.** Two fleets with no TLS and no `--fleet` merge if a train is sent to the wrong one and they have a depot with identical settings, such as
+a lone `depot-1` on `0.0.0.0:7500`. The second rule caught that if both had been running. And a lone depot that is wiped *and* moved to another
+`--listen` address is a new fleet once it takes a write. Under TLS, or with a name, neither applies, and the runbook uses both.
+The set costs 8 bytes a depot in each greeting, and is bounded at 1,000 settings, past and present.

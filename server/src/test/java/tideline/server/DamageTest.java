@@ -219,7 +219,7 @@ class DamageTest {
     }
 
     private Config config(String name, Role role, long logMaxBytes, String... peers) {
-        var settings = new Settings(name, role, List.of(peers), null);
+        var settings = new Settings(name, role, null, List.of(peers), null);
         var port = TestServer.ANY_PORT;
         return new Config(
                 settings, dir.resolve(name), port, port, Duration.ofHours(6), logMaxBytes, Security.LOOPBACK_ONLY);

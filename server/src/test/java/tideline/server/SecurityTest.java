@@ -71,8 +71,7 @@ class SecurityTest {
     @Test
     void aCertificateIsGoodForItsOwnNameOnly() throws Exception {
         var credentials = new Credentials(issue(fleet, "train-1"), "train-1");
-        var hello = new Message.Hello(
-                "train-2", Role.TRAIN, 1, 0, new Membership(0, List.of(), Membership.Rank.NONE, false, false));
+        var hello = new Message.Hello("train-2", Role.TRAIN, 1, Membership.NONE);
         var codec = new Codec();
         var refusal = new CompletableFuture<String>();
         var loop = new ThreadedLoop(refusal::completeExceptionally);

@@ -66,7 +66,7 @@ class StartupTest {
     }
 
     private Config config(String name, Address http, Security security, String... peers) {
-        var settings = new Settings(name, Role.DEPOT, List.of(peers), null);
+        var settings = new Settings(name, Role.DEPOT, null, List.of(peers), null);
         return new Config(settings, dir.resolve("data"), http, ANY_PORT, Duration.ofHours(6), 1 << 30, security);
     }
 

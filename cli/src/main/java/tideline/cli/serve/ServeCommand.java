@@ -125,20 +125,22 @@ public final class ServeCommand implements Callable<Integer> {
             throw new ParameterException(command.commandLine(), "--log-max-size must be more than 0");
         }
         String listenOn = listen == null && role == Role.DEPOT ? "127.0.0.1:7500" : listen;
+        Address address = listenOn == null ? null : parse("--listen", listenOn, Address::parse);
         return new Config(
-                settings(),
+                settings(address),
                 data,
                 parse("--http", http, Address::parse),
-                listenOn == null ? null : parse("--listen", listenOn, Address::parse),
+                address,
                 retention,
                 maxBytes,
                 new Config.Security(tls, httpTls, tokens, insecure));
     }
 
-    private Settings settings() {
+    private Settings settings(@Nullable Address address) {
         return new Settings(
                 parse("--name", name, text -> Names.require("replica", text)),
                 role,
+                address == null ? null : address.toString(),
                 peers.stream()
                         .map(peer -> parse("--peer", peer, Address::parse).toString())
                         .distinct()

@@ -23,7 +23,7 @@ import tideline.sync.wire.Membership;
 
 /** A replica's data folder, written by its own log and store but with no replica running. */
 final class PreparedFolder implements AutoCloseable {
-    static final Membership MEMBERSHIP = new Membership(1, List.of(), Membership.Rank.WITH_TRAINS, true, true);
+    static final Membership MEMBERSHIP = new Membership(Membership.Stage.COMMITTED, null, List.of(1L));
 
     private static final LogLimits KEEP_ALL = LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -40,7 +40,7 @@ final class PreparedFolder implements AutoCloseable {
         this.folder = claim(path, name);
         this.lineage = lineage;
         this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
-        new Memo(false, MEMBERSHIP, 0, List.of(), ClockMap.EMPTY, List.of()).save(new FileDisk(folder.log()));
+        new Memo(false, MEMBERSHIP, ClockMap.EMPTY, List.of()).save(new FileDisk(folder.log()));
         this.store = RocksStore.open(folder.store(), lineage);
     }
 

@@ -61,7 +61,7 @@ final class StandIn implements AutoCloseable {
     void link(ReplicaProcess depot, ClockMap held) throws IOException, InterruptedException {
         String address = "127.0.0.1:" + depot.spec().link().getPort();
         loop.execute(() -> connection = network.dial(address, new Listener()));
-        send(new Hello(name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), 0, PreparedFolder.MEMBERSHIP));
+        send(new Hello(name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), PreparedFolder.MEMBERSHIP));
         await(Hello.class);
         send(new Holding(held, false, true, false));
         await(Holding.class);
@@ -77,7 +77,7 @@ final class StandIn implements AutoCloseable {
 
     /** Due every second, on a link that is to last. */
     void beat(boolean wantsStream) {
-        Stance stance = new Stance(State.CURRENT, false, wantsStream, List.of(), PreparedFolder.MEMBERSHIP, 0, 0);
+        Stance stance = new Stance(State.CURRENT, false, wantsStream, List.of(), 0, 0);
         send(new Heartbeat((long) (watch.seconds() * 1000), 0, System.currentTimeMillis(), 0, 0, stance));
     }
 

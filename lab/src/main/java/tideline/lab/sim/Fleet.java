@@ -33,7 +33,7 @@ final class Fleet {
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
     private LogLimits limits = new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 4096);
-    private @Nullable String name;
+    private @Nullable String fleetName;
     private boolean narrating;
     private Tuning tuning = Tuning.DEFAULT;
     private BiConsumer<Machine, Event> listener = (_, event) -> tally.count(event);
@@ -56,12 +56,7 @@ final class Fleet {
 
     /** As an operator may, for the machines that are added from now on. */
     void name(String name) {
-        this.name = name;
-    }
-
-    @Nullable
-    String name() {
-        return name;
+        fleetName = name;
     }
 
     /** Tells the listener of every event that a replica reports. */
@@ -86,17 +81,17 @@ final class Fleet {
     }
 
     Machine addDepot(String name, String... peers) {
-        return add(new Settings(name, Role.DEPOT, List.of(peers), name(), tuning));
+        return add(new Settings(name, Role.DEPOT, name, List.of(peers), fleetName, tuning));
     }
 
     Machine addTrain(String name, String... depots) {
-        return add(new Settings(name, Role.TRAIN, List.of(depots), name(), tuning));
+        return add(new Settings(name, Role.TRAIN, name, List.of(depots), fleetName, tuning));
     }
 
-    /** A replica on an empty disk, which starts once time does. Its name is its address. */
+    /** A replica on an empty disk, which starts once time does.  */
     Machine add(Settings settings) {
         Machine machine = build(settings);
-        byAddress.put(settings.name(), machine);
+        byAddress.put(Objects.requireNonNull(settings.address()), machine);
         timeline.after(0, machine::start);
         return machine;
     }

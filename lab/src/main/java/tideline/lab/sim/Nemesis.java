@@ -50,19 +50,8 @@ final class Nemesis {
         stopped = true;
     }
 
-    /**
-     * A depot that lists no peers founds a new fleet whenever it is wiped. If the fleet has no name, its members must
-     * then guess, and after several wipes, or with wrong wall clocks, they may take each other for strangers.
-     */
-    private boolean isLastWitness(Machine victim) {
-        return fleet.name() == null && victim.settings().peers().isEmpty();
-    }
-
     private void strike(Machine victim, Machine other) {
         Fault fault = pick(faults);
-        if (fault.destroysData() && isLastWitness(victim)) {
-            return;
-        }
         int millis = anyLengthMillis();
         fleet.tell(() -> "%s %s (and %s, for %d ms)".formatted(fault, victim, other, millis));
         VirtualNetwork network = fleet.network();

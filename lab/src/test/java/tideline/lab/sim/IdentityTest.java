@@ -13,6 +13,8 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
 import tideline.record.Op;
 import tideline.sync.Event;
+import tideline.sync.Role;
+import tideline.sync.Settings;
 import tideline.sync.host.Lane;
 
 /** A tag names one write for ever, and a replica belongs to one fleet, whatever is done to disks and clocks. */
@@ -178,25 +180,75 @@ class IdentityTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aNamesakeOfTheTrainsDepotIsRefusedIfItRanWhileTheRealOneDid() {
-        DiskImage ours = depot.backUp();
+    void soIsOneThatIsRestoredFromABackupMadeWhileItWasAFleetOfItsOwn() {
+        DiskImage original = depot.backUp();
         Runnable trainReturns = fleet.network().isolate(train);
         depot.restore(DiskImage.blank());
         depot.start();
         save(depot, 3);
         fleet.runFor(ofSeconds(2));
-        DiskImage namesake = depot.backUp();
-        depot.restore(ours);
+        DiskImage refounded = depot.backUp();
+        depot.restore(original);
         depot.start();
         trainReturns.run();
         fleet.runFor(ofSeconds(15));
 
-        depot.restore(namesake);
-        depot.start();
+        depot.restore(refounded);
+
+        finish();
+        assertEquals(8, train.shown().size());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNamesakeOfTheTrainsDepotAtAnotherAddressIsRefused() {
+        DiskImage trainsDisk = train.backUp();
+        fleet.scrap(train);
+        fleet.scrap(depot);
+        Machine namesake = fleet.add(new Settings("depot-1", Role.DEPOT, "elsewhere", List.of(), null));
+        fleet.runUntil(namesake::isUp);
+        save(namesake, 3);
+
+        Machine misdirected = fleet.addTrain("train-1", "elsewhere");
+        misdirected.restore(trainsDisk);
         fleet.runFor(ofSeconds(30));
 
         assertTrue(wasReported(Event.Refused.class));
-        assertEquals(List.of(3, 5), List.of(depot.held().size(), train.held().size()));
+        assertEquals(
+                List.of(3, 5),
+                List.of(namesake.held().size(), misdirected.held().size()));
+    }
+
+    @RepeatedTest(SEEDS)
+    void anEmptyTrainThatStraysInDoesNotOpenTheFleetToItsFormerOne() {
+        Machine foreignDepot = fleet.addDepot("foreign-depot");
+        Machine stray = fleet.addTrain("stray", "foreign-depot", "depot-1");
+        Machine stranger = fleet.addTrain("stranger", "foreign-depot", "depot-1");
+        Runnable straysIn = fleet.network().separate(stray, depot);
+        fleet.network().separate(stranger, depot);
+        fleet.runFor(ofSeconds(5));
+        fleet.scrap(foreignDepot);
+        save(stranger, 7);
+        straysIn.run();
+        runUntilShown(stray, 5);
+
+        fleet.network().heal();
+        fleet.runFor(ofSeconds(30));
+
+        assertEquals(List.of(5, 7), List.of(depot.held().size(), stranger.held().size()));
+    }
+
+    @RepeatedTest(20)
+    void anEmptyDepotThatDialsTwoFleetsAtOnceJoinsOnlyOne() {
+        Machine foreignDepot = fleet.addDepot("foreign-depot");
+        fleet.runUntil(foreignDepot::isUp);
+        save(foreignDepot, 7);
+
+        Machine between = fleet.addDepot("between", "depot-1", "foreign-depot");
+        fleet.runFor(ofSeconds(30));
+
+        assertEquals(
+                List.of(5, 7), List.of(depot.held().size(), foreignDepot.held().size()));
+        assertTrue(List.of(5, 7).contains(between.held().size()));
     }
 
     private void runUntilShown(Machine machine, int writes) {

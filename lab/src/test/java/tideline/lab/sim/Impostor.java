@@ -16,6 +16,7 @@ import tideline.sync.State;
 import tideline.sync.host.Connection;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Lack;
+import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Ancestry;
@@ -27,6 +28,7 @@ import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Ruling;
@@ -111,7 +113,7 @@ final class Impostor implements Connection {
 
     private Message anyMessage() {
         return switch (below(20)) {
-            case 0 -> below(8) == 0 ? hello() : holding();
+            case 0 -> below(4) > 0 ? holding() : flag() ? hello() : new Joined(membership());
             case 1, 2 -> new Heartbeat(signed(), signed(), signed(), wild(), wild(), stance());
             case 3, 4 -> new Request(++ourStream, map(), map(), wild(), wild());
             case 5 -> new Ancestry(ourStream, List.of(new Clock(wild(), "impostor", tags())), flag());
@@ -133,8 +135,11 @@ final class Impostor implements Connection {
                 pick(List.of("impostor", "train-1", "depot-0")),
                 pick(List.of(Role.values())),
                 wild(),
-                wild(),
                 greeting.membership());
+    }
+
+    private Membership membership() {
+        return new Membership(pick(List.of(Membership.Stage.values())), null, List.of(wild()));
     }
 
     private Holding holding() {
@@ -145,14 +150,7 @@ final class Impostor implements Connection {
         List<Lack> lacks = tags().stream()
                 .map(tag -> new Lack(tag, below(Lack.MAX_HOPS + 1)))
                 .toList();
-        return new Stance(
-                pick(List.of(State.values())),
-                flag(),
-                below(4) > 0,
-                lacks,
-                greeting.membership(),
-                below(256),
-                below(2));
+        return new Stance(pick(List.of(State.values())), flag(), below(4) > 0, lacks, below(256), below(2));
     }
 
     private ClockMap map() {

@@ -9,10 +9,12 @@ import tideline.sync.Role;
 import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
 import tideline.sync.wire.Codec;
+import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Peer;
 
@@ -33,9 +35,9 @@ final class Link implements Connection.Listener, Peer {
     private final Links links;
     private final @Nullable String address;
     private final Codec codec = new Codec();
-    private final Hello greeting;
     private final long openedMillis;
     private @Nullable Connection connection;
+    private Membership told;
     private long heardMillis;
     private boolean answered;
     private @Nullable Hello hello;
@@ -50,16 +52,32 @@ final class Link implements Connection.Listener, Peer {
         this.context = parts.context();
         this.links = links;
         this.address = address;
-        Fleet fleet = parts.fleet();
-        greeting = new Hello(
-                context.name(), context.settings().role(), parts.instance(), fleet.diskAgeMillis(), fleet.membership());
+        told = parts.fleet().membership();
         openedMillis = context.nowMillis();
         heardMillis = openedMillis;
     }
 
     void open(Connection opened) {
         connection = opened;
-        send(greeting);
+        send(new Hello(context.name(), context.settings().role(), parts.instance(), told));
+    }
+
+    /** Must go before any request, so that a peer who turns out to be a stranger leaves before it sends a write. */
+    void tellMembership() {
+        Membership membership = parts.fleet().membership();
+        if (!membership.equals(told)) {
+            told = membership;
+            send(new Joined(membership));
+        }
+    }
+
+    /** Pools what the two know of their fleet, or else ends the link. */
+    boolean join(Membership their) {
+        if (!admit(their)) {
+            return false;
+        }
+        parts.fleet().join(their, role());
+        return true;
     }
 
     /** The dialler's choice of this connection, among those that have said hello. */
@@ -176,7 +194,10 @@ final class Link implements Connection.Listener, Peer {
         }
         try {
             Message message = codec.decode(frame);
-            if (session != null) {
+            if (message instanceof Refusal(var reason)) {
+                onRefused("it says: "
+                        + reason.replaceAll("\\p{Cntrl}", " ").substring(0, Math.min(200, reason.length())));
+            } else if (session != null) {
                 session.on(message);
             } else {
                 handshake(message);
@@ -203,9 +224,7 @@ final class Link implements Connection.Listener, Peer {
     }
 
     private void handshake(Message message) {
-        if (message instanceof Refusal(var reason)) {
-            onRefused("it says: " + reason.replaceAll("\\p{Cntrl}", " ").substring(0, Math.min(200, reason.length())));
-        } else if (message instanceof Hello first && hello == null) {
+        if (message instanceof Hello first && hello == null) {
             hello = first;
             greet(first);
         } else if (message instanceof Holding holding
@@ -216,6 +235,7 @@ final class Link implements Connection.Listener, Peer {
             answer(hello, holding);
         } else if (message instanceof Common common && mapSent != null && mapReceived != null) {
             session = new Session(parts, links, this, mapSent, mapReceived, common);
+            tellMembership();
             context.report(new Event.LinkUp(name(), role()));
             links.onUp(session, mapSent, common);
         } else {
@@ -229,11 +249,18 @@ final class Link implements Connection.Listener, Peer {
             refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
         } else if (peer.role() == Role.TRAIN && !context.isDepot()) {
             refuse("trains link only with depots");
-        } else if (!peer.name().equals(context.name()) && !parts.fleet().admits(greeting, peer, proven != null)) {
-            refuse("%s and %s belong to different fleets".formatted(peer.name(), context.name()));
-        } else {
+        } else if (peer.name().equals(context.name()) || admit(peer.membership())) {
             links.onGreeted(this);
         }
+    }
+
+    private boolean admit(Membership their) {
+        boolean admitted =
+                parts.fleet().admits(their, Objects.requireNonNull(connection).provenName() != null);
+        if (!admitted) {
+            refuse("%s and %s belong to different fleets".formatted(name(), context.name()));
+        }
+        return admitted;
     }
 
     private void answer(Hello peer, Holding theirs) {
@@ -241,7 +268,9 @@ final class Link implements Connection.Listener, Peer {
             drop("there is a link already");
             return;
         }
-        parts.fleet().join(greeting, peer);
+        if (!join(peer.membership())) {
+            return;
+        }
         if (address == null) {
             proceed();
         }

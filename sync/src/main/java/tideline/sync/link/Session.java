@@ -1,7 +1,6 @@
 package tideline.sync.link;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
@@ -17,6 +16,7 @@ import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.ToRequester;
@@ -97,11 +97,11 @@ final class Session implements Inbound.Link {
             }
             case Heartbeat heartbeat -> {
                 heard.on(heartbeat, wanted || heartbeat.stance().wantsStream(), parts.applied());
-                Hello peer = Objects.requireNonNull(link.hello());
-                if (!parts.fleet().agreesWith(peer, heartbeat.stance().membership())) {
-                    link.drop("it has joined another fleet");
-                }
                 links.reconsider();
+            }
+            case Joined(var membership) -> {
+                link.join(membership);
+                context.changed();
             }
             case Hello _, Common _, Refusal _ -> throw new MalformedException("a second handshake");
         }
@@ -121,14 +121,9 @@ final class Session implements Inbound.Link {
 
     /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
     void beat(Standing.Report report, int root, List<Lack> lacks) {
-        Stance stance = new Stance(
-                report.state(),
-                report.cutOff(),
-                wanted,
-                lacks,
-                parts.fleet().membership(),
-                report.newFleetRadius(),
-                root);
+        link.tellMembership();
+        Stance stance = new Stance(report.state(), report.cutOff(), wanted, lacks, report.newFleetRadius(), root);
+
         long nowMillis = context.nowMillis();
         if (stanceSent == null || isNews(stanceSent, stance) || nowMillis - heartbeatSentMillis >= HEARTBEAT_MILLIS) {
             stanceSent = stance;
@@ -235,7 +230,6 @@ final class Session implements Inbound.Link {
         return before.state() != now.state()
                 || before.wantsStream() != now.wantsStream()
                 || before.newFleetRadius() != now.newFleetRadius()
-                || !before.membership().equals(now.membership())
                 || !hopsOf(before).equals(hopsOf(now));
     }
 

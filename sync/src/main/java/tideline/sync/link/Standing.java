@@ -50,7 +50,7 @@ public final class Standing {
         deadlines = new Deadlines(
                 needsRestoring || salvager.isPending(), alone ? Targets.NEVER : Long.MIN_VALUE, Targets.NEVER);
         if (alone && context.isDepot()) {
-            fleet.found(true);
+            fleet.found();
         }
     }
 
@@ -100,7 +100,7 @@ public final class Standing {
         }
         newFleetRadius = isRestoring() && context.isDepot() && dialler.hasHeardFromAll() ? radiusAmong(sessions) : 0;
         if (needsRestoring && newFleetRadius == WHOLE_FLEET_RADIUS) {
-            fleet.found(!dialler.hasPeers());
+            fleet.found();
             needsRestoring = false;
         }
         needsRestoring &= !(vouched

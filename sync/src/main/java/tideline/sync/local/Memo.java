@@ -14,21 +14,12 @@ import tideline.sync.wire.Membership;
  * The little that a replica remembers besides its writes, in one checksummed file. Losing it is safe: the replica is
  * then restoring, and keeps its log until peers have confirmed it again.
  *
- * @param bornMillis when this disk was first used
- * @param depots those that this replica has linked with
  * @param confirmed this replica's own writes that some peer has
  */
-public record Memo(
-        boolean restoring,
-        Membership membership,
-        long bornMillis,
-        List<Depot> depots,
-        ClockMap confirmed,
-        List<Lease> leases) {
-    public static final String FILE = "memo";
-    private static final int VERSION = 2;
+public record Memo(boolean restoring, Membership membership, ClockMap confirmed, List<Lease> leases) {
 
-    public record Depot(String name, long heardMillis) {}
+    public static final String FILE = "memo";
+    private static final int VERSION = 3;
 
     public record Lease(String holder, long position) {}
 
@@ -48,8 +39,6 @@ public record Memo(
             return new Memo(
                     in.bool(),
                     Membership.readFrom(in),
-                    in.signedLong(),
-                    in.list(_ -> new Depot(in.string(), in.signedLong())),
                     ClockMap.readFrom(in),
                     in.list(_ -> new Lease(in.string(), in.varLong())));
         } catch (MalformedException _) {
@@ -59,14 +48,12 @@ public record Memo(
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public Memo forNewLog() {
-        return new Memo(true, membership, bornMillis, depots, confirmed, List.of());
+        return new Memo(true, membership, confirmed, List.of());
     }
 
     public void save(Disk disk) {
         ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
         membership.writeTo(out);
-        out.signedLong(bornMillis)
-                .list(depots, (depot, _) -> out.string(depot.name()).signedLong(depot.heardMillis()));
         confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
         byte[] body = out.toBytes();

@@ -7,7 +7,7 @@ import tideline.sync.host.Lane;
 
 /** Saves the {@link Memo} when it has changed: at once if it matters or has come to rest, and otherwise now and then. */
 public final class MemoKeeper {
-    public static final long LAZY_MILLIS = 5_000;
+    private static final long LAZY_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 1_000;
 
     private final Context context;
@@ -55,7 +55,6 @@ public final class MemoKeeper {
         return saved == null
                 || saved.restoring() != memo.restoring()
                 || !saved.membership().equals(memo.membership())
-                || saved.depots().size() != memo.depots().size()
                 || saved.leases().size() != memo.leases().size()
                 || (atRest && !saved.confirmed().equals(memo.confirmed()));
     }

@@ -23,6 +23,7 @@ import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
@@ -37,8 +38,8 @@ import tideline.sync.wire.Message.Writes;
  * <p>It has state, because each map is written as its changes from one that has already crossed the link.
  */
 public final class Codec {
-    public static final int VERSION = 1;
-    public static final int MAX_HELLO_BYTES = 1024;
+    public static final int VERSION = 2;
+    public static final int MAX_HELLO_BYTES = 2048 + Membership.MOST_DEPOTS * Long.BYTES;
     public static final int MAX_FRAME_BYTES = Block.MAX_BYTES + (8 << 20);
 
     /** Forty times the fleet that this was built for. It bounds what a peer can make a link remember. */
@@ -75,8 +76,9 @@ public final class Codec {
                         .varLong(VERSION)
                         .string(m.name())
                         .oneByte(m.role().ordinal());
-                m.membership().writeTo(out.fixedLong(m.instance()).varLong(m.diskAgeMillis()));
+                m.membership().writeTo(out.fixedLong(m.instance()));
             }
+            case Joined m -> m.membership().writeTo(out.oneByte('J'));
             case Refusal m -> out.oneByte('!').string(m.reason());
             case Holding m -> {
                 writeNewest(m.newest(), out.oneByte('M'));
@@ -141,6 +143,7 @@ public final class Codec {
         ByteReader in = new ByteReader(frame);
         Message message = switch (in.oneByte()) {
             case 'H' -> readHello(in);
+            case 'J' -> new Joined(Membership.readFrom(in));
             case '!' -> new Refusal(in.string());
             case 'M' -> new Holding(readNewest(in), in.bool(), in.bool(), in.bool());
             case 'C' -> new Common(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
@@ -190,14 +193,13 @@ public final class Codec {
     private static Hello readHello(ByteReader in) {
         long version = in.varLong();
         MalformedException.unless(version == VERSION, "it speaks protocol " + version + ", not " + VERSION);
-        return new Hello(
-                Clock.readWriter(in), readEnum(in, Role.values()), in.fixedLong(), count(in), Membership.readFrom(in));
+        return new Hello(Clock.readWriter(in), readEnum(in, Role.values()), in.fixedLong(), Membership.readFrom(in));
     }
 
     private static void writeStance(Stance stance, ByteWriter out) {
         out.oneByte(stance.state().ordinal()).bool(stance.cutOff()).bool(stance.wantsStream());
         out.list(stance.lacks(), (lack, _) -> lack.witness().writeTo(out.varLong(lack.hops())));
-        stance.membership().writeTo(out);
+
         out.varLong(stance.newFleetRadius()).fixedInt(stance.root());
     }
 
@@ -207,7 +209,6 @@ public final class Codec {
                 in.bool(),
                 in.bool(),
                 readLacks(in),
-                Membership.readFrom(in),
                 (int) in.upTo(Short.MAX_VALUE),
                 in.fixedInt());
     }

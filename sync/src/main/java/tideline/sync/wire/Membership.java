@@ -1,53 +1,69 @@
 package tideline.sync.wire;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
 
 /**
- * Which fleet a replica believes it is in, and how good its claim is.
+ * What a replica knows of its fleet. Members pool this, so it only grows.
  *
- * @param formerIds other ids that this fleet has gone by, and that members who were away may still have
- * @param foundedAlone whether the fleet was founded by a depot that has no peers
+ * @param name the fleet's, if an operator gave any member one
+ * @param depots a hash of each depot's settings, past and present. At the bound, every replica keeps the lowest.
  */
-public record Membership(long fleetId, List<Long> formerIds, Rank rank, boolean foundedAlone, boolean hasData) {
-    public static final int MOST_FORMER_IDS = 8;
+public record Membership(Stage stage, @Nullable String name, List<Long> depots) {
+    public static final int MOST_DEPOTS = 1_000;
+    public static final Membership NONE = new Membership(Stage.NEW, null, List.of());
 
-    public enum Rank {
-        /** A new train's id, which always gives way. */
-        NONE,
-        /** A new depot's id, which may become the fleet's. */
-        PROPOSED,
+    public enum Stage {
+        /** On an empty disk, and yet to meet a fleet or found one. */
+        NEW,
         FOUNDED,
-        WITH_TRAINS,
-        /** Given by an operator. */
-        NAMED
+        /** Founded, and with writes, which joining another fleet would mix with that one's. */
+        COMMITTED
     }
 
-    public boolean isFounded() {
-        return rank.compareTo(Rank.FOUNDED) >= 0;
+    public Membership {
+        depots = depots.stream().distinct().sorted().limit(MOST_DEPOTS).toList();
     }
 
-    /** Whether joining another fleet would mix two fleets' data. */
     public boolean isCommitted() {
-        return isFounded() && hasData;
+        return stage == Stage.COMMITTED;
     }
 
-    /** Whether the other's id has been given up for this one. */
-    public boolean succeeds(Membership other) {
-        return formerIds.contains(other.fleetId);
+    public boolean isNamedApartFrom(Membership other) {
+        return name != null && other.name != null && !name.equals(other.name);
+    }
+
+    public boolean overlaps(Membership other) {
+        return (name != null && name.equals(other.name)) || !Collections.disjoint(new HashSet<>(depots), other.depots);
+    }
+
+    public Membership plus(Membership other) {
+        return new Membership(
+                        stage,
+                        name == null ? other.name : name,
+                        Stream.concat(depots.stream(), other.depots.stream()).toList())
+                .atLeast(other.stage);
+    }
+
+    public Membership atLeast(Stage least) {
+        return stage.compareTo(least) < 0 ? new Membership(least, name, depots) : this;
     }
 
     public void writeTo(ByteWriter out) {
-        out.fixedLong(fleetId).list(formerIds, (id, _) -> out.fixedLong(id));
-        out.oneByte(rank.ordinal()).bool(foundedAlone).bool(hasData);
+        out.oneByte(stage.ordinal()).string(name == null ? "" : name).list(depots, (depot, _) -> out.fixedLong(depot));
     }
 
     public static Membership readFrom(ByteReader in) {
-        long fleetId = in.fixedLong();
-        List<Long> formerIds = in.list(ByteReader::fixedLong);
-        MalformedException.unless(formerIds.size() <= MOST_FORMER_IDS, "too many former ids");
-        return new Membership(fleetId, formerIds, Codec.readEnum(in, Rank.values()), in.bool(), in.bool());
+        Stage stage = Codec.readEnum(in, Stage.values());
+        String name = in.string();
+        List<Long> depots = in.list(ByteReader::fixedLong);
+        MalformedException.unless(name.length() <= 256 && depots.size() <= MOST_DEPOTS, "membership is too large");
+        return new Membership(stage, name.isEmpty() ? null : name, depots);
     }
 }

@@ -12,7 +12,10 @@ import tideline.sync.State;
 public sealed interface Message {
 
     /** @param instance random at each start, to tell a redial from a restart or a clone */
-    record Hello(String name, Role role, long instance, long diskAgeMillis, Membership membership) implements Message {}
+    record Hello(String name, Role role, long instance, Membership membership) implements Message {}
+
+    /** The sender's membership has changed since it last said. */
+    record Joined(Membership membership) implements Message {}
 
     record Refusal(String reason) implements Message {}
 
@@ -49,14 +52,7 @@ public sealed interface Message {
      * @param newFleetRadius every depot within this many links of the sender is restoring, and has heard from its peers
      * @param root a hash of the name at the top of the sender's tree
      */
-    record Stance(
-            State state,
-            boolean cutOff,
-            boolean wantsStream,
-            List<Lack> lacks,
-            Membership membership,
-            int newFleetRadius,
-            int root) {}
+    record Stance(State state, boolean cutOff, boolean wantsStream, List<Lack> lacks, int newFleetRadius, int root) {}
 
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {

@@ -18,12 +18,13 @@ import tideline.sync.State;
 /** The input is one link's frames, each after a byte of length. Set JAZZER_FUZZ=1 to search beyond the seeds. */
 class CodecFuzzTest {
     static Stream<byte[]> seeds() {
-        var membership = new Membership(7, List.of(6L), Membership.Rank.FOUNDED, false, true);
-        var stance = new Message.Stance(State.CURRENT, false, true, List.of(), membership, 0, 9);
+        var membership = new Membership(Membership.Stage.FOUNDED, "north", List.of(6L));
+        var stance = new Message.Stance(State.CURRENT, false, true, List.of(), 0, 9);
         ClockMap map = ClockMap.of(List.of(new Tag(1, 20), new Tag(2, 300)));
         return Stream.of(
                 link(
-                        new Message.Hello("train-17", Role.TRAIN, 3, 60_000, membership),
+                        new Message.Hello("train-17", Role.TRAIN, 3, membership),
+                        new Message.Joined(membership),
                         new Message.Holding(map, false, true, false),
                         new Message.Common(map, ClockMap.EMPTY),
                         new Message.Request(1, map, map, 0, 0)),
