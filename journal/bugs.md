@@ -38,3 +38,4 @@
 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map and the counter moved | the second independent check | it waits for the newest map too |
 | With 2.4 million restarts still in the log, each handshake held the protocol thread for 1.1 s | `bench restarts` | the index is searched from its end: 27 ms |
 | With no TLS and no `--fleet`, a fleet whose depots were wiped or restored several times refused its old trains for good | the simulator: 4 of 100,000 seeds | a fleet is known by its depots' settings, which outlive their disks ([empty-disk.md](empty-disk.md)) |
+| A depot's feed rested after a beat that it had cut short, so its trains lagged on idle links once writes outran the beats | the simulator: 5 of 100,000 seeds, first put down to slow links | it rests only once it has reached the end of the log |

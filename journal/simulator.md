@@ -23,12 +23,12 @@ Each seed also draws its topology, its limits and which kinds of fault occur at 
 All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 simulated seconds and 0.2 s of a core.
 
 **Of 100,000 fresh seeds on c1e0961, 99,990 were clean.** They start at 550953430330, and took 16 minutes on 20 threads:
-1.9 billion steps, and 2,032 simulated hours. None lost a write, showed a hole or said a false `current`. We left the ten as they fell:
+1.9 billion steps, and 2,032 simulated hours. None lost a write, showed a hole or said a false `current`. The other ten, whose seeds replay on that commit only:
 
 | seeds | what | example |
 |---|---|---|
-| 5 | While writes went on, a train on a link of about five messages a second was not current within a minute. That is more than we promise. | 550953450791 |
-| 4 | A fleet with no name and no TLS split for good, after both its depots were wiped or restored several times. Wall clocks jumped in all four, but seed 700853 does it without. | 550953487087 |
+| 5 | While writes went on, a train was not current within a minute. We blamed its link, and were wrong: see below. | 550953450791 |
+| 4 | A fleet with no name and no TLS split for good, after both its depots were wiped or restored several times. Wall clocks jumped in all four, but seed 700853 does it without. [The rule is now another.](empty-disk.md) | 550953487087 |
 | 1 | The check was wrong: it held a verdict against the cutoff from before a truncation in the same step. It now looks again first, and the seed is clean. | 550953529507 |
 
 | reached | times |
@@ -69,6 +69,9 @@ Each fell within its first few seeds. Jazzer played 169,746 peers against a live
   a snapshot that never suited its own receiver, two peers that each seemed to promise a delta.
 - **That safety and convergence were enough to check.** Some 10,000 seeds passed them, while 3% hid needless snapshots or miscounts.
   Those showed only once each verdict had to be the *best* one possible.
+- **That five seeds had links too slow for their load.** The messages of 550953450791 show an idle link, and a depot that sent one beat of its feed
+  every 200 ms, each cut at four reads' worth. So the feed capped what any train could be sent live: at 20 MB/s with the shipped sizes,
+  which a fleet of large records can pass. A full beat is now followed by the next at once.
 - **That random timing would cut snapshots.** It resumed 13 in 1,000 seeds. With faults aimed just after a catch-up's turning
   points, and resets in every run, it is about 90.
 - **That our named cases raced the truncation.** At first the depot wrote the backlog itself, with its only train away, so the
@@ -78,7 +81,6 @@ Each fell within its first few seeds. Jazzer played 169,746 peers against a live
 
 - **RocksDB, Netty, TLS and HTTP.** Its store is a map with the shipped merge rules. The store's own tests and the rig cover the rest.
 - **Two threads inside one call.** Offloaded work is interleaved whole, though a power cut can fall at any disk operation within it.
-- **Two things that we know fail, and so leave out.** In an unnamed fleet it never wipes a depot that lists no peers: 7 of 4,000
-  seeds then split for good, which is [a stated limit](../docs/promises.md). And recovery *while writes go on*, which is more than
-  we promise, is asked only of the third of runs that have headroom. With a 3 KB log, or one slot and 100-byte reads, 7 of 18,500
-  seeds were overloaded. Those runs must still converge once the writes stop.
+- **Overload that we excuse.** Every run must recover *while writes go on*, which is more than we promise. It is excused only if a 3 KB log
+  sent a peer below its cutoff in the last 30 s, or if all streams share one slot and 100-byte reads. With no excuse 22 of 6,000 seeds failed,
+  each in one of those ways. They must still converge once the writes stop. Until c064007 two runs in three were not asked at all.

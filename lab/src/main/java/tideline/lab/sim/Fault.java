@@ -6,6 +6,8 @@ enum Fault {
     BLOCK_ONE_WAY,
     SEPARATE_PAIR,
     TUNNEL,
+    /** All the trains come out of one tunnel together. */
+    STORM,
     SLOW_ROUTE,
     PAUSE,
     SLOW_LANE,

@@ -3,6 +3,7 @@ package tideline.lab.sim;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import tideline.sync.Role;
 import tideline.sync.host.Lane;
 import tideline.sync.wire.Message;
 
@@ -60,7 +61,8 @@ final class Nemesis {
             case BLOCK_ONE_WAY -> network.block(victim, other);
             case SEPARATE_PAIR -> network.separate(victim, other);
             case TUNNEL -> network.isolate(victim);
-            case SLOW_ROUTE -> slowRoute(victim, other);
+            case STORM -> isolateTrains();
+case SLOW_ROUTE -> slowRoute(victim, other);
             case PAUSE -> pause(victim);
             case SLOW_LANE -> slowLane(victim);
             case KILL -> restartAfter(victim, victim::kill);
@@ -87,6 +89,14 @@ final class Nemesis {
         };
         reset.run();
         return reset;
+    }
+
+    private Runnable isolateTrains() {
+        List<Runnable> exits = fleet.machines().stream()
+                .filter(machine -> machine.settings().role() == Role.TRAIN)
+                .map(fleet.network()::isolate)
+                .toList();
+        return () -> exits.forEach(Runnable::run);
     }
 
     private Runnable slowRoute(Machine one, Machine another) {

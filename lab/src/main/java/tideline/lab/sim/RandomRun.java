@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import tideline.clock.Verdict;
 import tideline.log.LogLimits;
+import tideline.sync.Event;
 import tideline.sync.Tuning;
 
 /**
@@ -24,14 +26,23 @@ final class RandomRun {
         STAR
     }
 
+    private static final int TINY_LOG_BYTES = 3_000;
+    private static final int TINY_READ_BYTES = 100;
+
     private final Fleet fleet;
     private final RandomGenerator random;
-    private final boolean hasHeadroom;
+    private final boolean logsAreRoomy;
+
+    /** Many trains, which all prefer the same depot, and one slot for them. */
+    private final boolean isCrowded;
+
+    private long overflowedMillis = Long.MIN_VALUE;
 
     private RandomRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
-        this.hasHeadroom = random.nextInt(3) == 0;
+        this.logsAreRoomy = random.nextInt(3) == 0;
+        this.isCrowded = random.nextInt(8) == 0;
     }
 
     /** @throws Violation if a check fails */
@@ -53,9 +64,7 @@ final class RandomRun {
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
-        if (hasHeadroom) {
-            recoverUnderLoad();
-        }
+        recoverUnderLoad();
         if (faults.stream().anyMatch(Fault::destroysData)) {
             fleet.converge();
         } else {
@@ -68,11 +77,11 @@ final class RandomRun {
     private void buildFleet() {
         fleet.network().setUsualRoute(new Route(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
         fleet.tune(new Tuning(
-                hasHeadroom ? oneOf(20, 1000) : oneOf(2, 20, 1000),
-                oneOf(100, 1 << 20),
+                oneOf(2, 20, 1000),
+                oneOf(TINY_READ_BYTES, 1 << 20),
                 oneOf(64, 1 << 16),
-                hasHeadroom ? 8 : oneOf(1, 8),
-                oneOf(1, 8),
+                isCrowded ? 1 : oneOf(1, 8),
+                isCrowded ? 1 : oneOf(1, 8),
                 oneOf(0, 8),
                 oneOf(1, 2, 4)));
         if (random.nextBoolean()) {
@@ -89,13 +98,14 @@ final class RandomRun {
             fleet.limitLogs(anyLimits());
             describe(fleet.addDepot(depots.get(i), peers.toArray(String[]::new)));
         }
-        for (int train = random.nextInt(1, 5); train > 0; train--) {
+        for (int train = isCrowded ? 6 : random.nextInt(1, 5); train > 0; train--) {
             List<String> preferred = new ArrayList<>(depots);
-            Collections.shuffle(preferred, random);
+            if (!isCrowded) {
+                Collections.shuffle(preferred, random);
+                preferred = preferred.subList(0, 1 + random.nextInt(depots.size()));
+            }
             fleet.limitLogs(anyLimits());
-            describe(fleet.addTrain(
-                    "train-" + train,
-                    preferred.subList(0, 1 + random.nextInt(depots.size())).toArray(String[]::new)));
+            describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
     }
 
@@ -113,18 +123,34 @@ final class RandomRun {
     private LogLimits anyLimits() {
         return new LogLimits(
                 oneOf(10_000, 10_000, 30_000, 600_000),
-                hasHeadroom ? 1 << 30 : oneOf(3_000, 20_000, 1 << 30),
+                logsAreRoomy ? 1 << 30 : oneOf(TINY_LOG_BYTES, 20_000, 1 << 30),
                 oneOf(500, 4_000));
     }
 
-    /**
-     * A real fleet's writes never stop, so recovery must not need them to. It does need headroom: a log that holds what
-     * is written while one snapshot is sent, and live streams that are not all queueing for one slot as backlogs.
-     */
+    /** A real fleet's writes never stop, so recovery must not need them to, unless they are more than it can carry. */
     private void recoverUnderLoad() {
+        fleet.listen(this::noteOverflow);
         fleet.endFaults();
         load(fleet.nowMillis() + 60_000, fleet.convergence()::allSayCurrent);
-        Violation.unless(fleet.convergence().allSayCurrent(), "no recovery within a minute under load:%n%s", fleet);
+        Violation.unless(
+                fleet.convergence().allSayCurrent() || isOverloaded(),
+                "no recovery within a minute under load:%n%s",
+                fleet);
+    }
+
+    private void noteOverflow(Machine source, Event event) {
+        if (source.limits().maxBytes() == TINY_LOG_BYTES
+                && event instanceof Event.VerdictGiven given
+                && given.verdict().kind() == Verdict.Kind.BELOW_CUTOFF) {
+            overflowedMillis = fleet.nowMillis();
+        }
+    }
+
+    /** A tiny log is still overflowing during each snapshot, or all streams share one slot that sends a block at a time. */
+    private boolean isOverloaded() {
+        Tuning tuning = fleet.machines().getFirst().settings().tuning();
+        return overflowedMillis > fleet.nowMillis() - 30_000
+                || (tuning.deltaSlots() == 1 && tuning.readBytes() == TINY_READ_BYTES);
     }
 
     private void load(long untilMillis, BooleanSupplier enough) {

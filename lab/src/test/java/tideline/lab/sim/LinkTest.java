@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.sync.State;
+import tideline.sync.Tuning;
 
 class LinkTest extends Script {
     /** Qdrant 5271 lost the writes made between the verdict and the live stream, and its fix sent one twice. */
@@ -51,6 +52,20 @@ class LinkTest extends Script {
         }
 
         finish();
+    }
+
+    @RepeatedTest(1)
+    void aTrainKeepsUpWhenMoreIsWrittenThanFitsInABeat() {
+        fleet.tune(new Tuning(1_000, 100, 500, 1, 1, 8, 2));
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        writeEvery(ofMillis(20));
+        keepWriting(depot);
+
+        fleet.runFor(ofSeconds(15));
+
+        assertEquals(State.CURRENT, train.state());
     }
 
     @RepeatedTest(SEEDS)

@@ -34,7 +34,7 @@ public final class Feed {
     private long keptBytes;
     private int followers;
     private long end;
-    private boolean resting;
+    private long restUntilMillis = Long.MIN_VALUE;
     private boolean joining;
 
     Feed(Context context) {
@@ -45,18 +45,15 @@ public final class Feed {
     public void advance() {
         long from = end;
         long to = context.log().extent().end();
-        if (resting || joining || to == from) {
+        if (context.nowMillis() < restUntilMillis || joining || to == from) {
             return;
         }
         if (followers == 0 || to - from > context.tuning().liveWrites()) {
             end = to;
             return;
         }
-        resting = true;
-        context.loop().schedule(BEAT_MILLIS, () -> {
-            resting = false;
-            context.changed();
-        });
+        restUntilMillis = context.nowMillis() + BEAT_MILLIS;
+        context.loop().schedule(BEAT_MILLIS, context::changed);
         joining = true;
         context.loop().offload(Lane.LIVE, () -> join(from, to), read -> {
             joining = false;
@@ -65,6 +62,10 @@ public final class Feed {
             if (read instanceof Read.Found found) {
                 end = found.next();
                 keep(from, found);
+            }
+            if (end < to) {
+                // A full beat gains nothing by waiting, and resting would cap what every train is sent.
+                restUntilMillis = Long.MIN_VALUE;
             }
             context.changed();
         });
