@@ -24,6 +24,7 @@ import tideline.sync.local.Memo;
 import tideline.sync.local.MemoKeeper;
 import tideline.sync.local.Replay;
 import tideline.sync.local.Salvager;
+import tideline.sync.local.Shown;
 import tideline.sync.local.Upkeep;
 import tideline.sync.local.Waiters;
 import tideline.sync.receive.Installation;
@@ -36,7 +37,7 @@ import tideline.sync.wire.Membership;
  * One copy of the database, and its links to others. It only decides: time, randomness, threads, disk and network are
  * handed to it, so the simulator runs the same code as a train does.
  *
- * <p>Every method but {@link #open} and {@link #state} is called on the loop. The parts do not call back into each
+ * <p>Every method but {@link #open}, {@link #state} and {@link #readable} is called on the loop. The parts do not call back into each
  * other: one that changes something says so, and the replica then lets each do whatever has become possible.
  */
 public final class Replica {
@@ -48,8 +49,8 @@ public final class Replica {
     private final Context context;
     private final Counters counters = new Counters();
     private final Waiters waiters = new Waiters();
-    private final Held logged;
-    private final Held applied;
+    private final Shown shown;
+    private final Held readable;
     private final Source source;
     private final Sink sink;
     private final Fleet fleet;
@@ -68,17 +69,18 @@ public final class Replica {
         Confirmations confirmations = new Confirmations(context, memo == null ? ClockMap.EMPTY : memo.confirmed());
         Applier applier = new Applier(context);
         Committer committer = new Committer(context, applier, confirmations);
-        Installation installation = new Installation(context, counters, committer, applier, confirmations);
+        shown = new Shown(context, confirmations);
+        Installation installation = new Installation(context, counters, committer, applier, confirmations, shown);
         source = new Source(context, counters, leases, confirmations, new Upkeep(context, leases, confirmations));
         sink = new Sink(context, counters, committer, applier, confirmations, new Turn(), installation);
         fleet = new Fleet(context, memo == null ? Membership.NONE : memo.membership());
         salvager = new Salvager(context, committer, applier, confirmations);
         standing = new Standing(context, fleet, salvager, memo == null || memo.restoring());
         memoKeeper = new MemoKeeper(context, memo, this::memo);
-        applied = new Held(storage.lineage(), storage.store()::applied);
-        logged = new Held(storage.lineage(), context::newest);
+        readable = new Held(storage.lineage(), shown::map);
+        Held logged = new Held(storage.lineage(), context::newest);
         links = new Links(
-                new Parts(context, host.random().nextLong(), fleet, source, sink, logged, applied),
+                new Parts(context, host.random().nextLong(), fleet, source, sink, logged, readable),
                 standing,
                 memoKeeper);
         settledMillis = context.nowMillis();
@@ -112,8 +114,7 @@ public final class Replica {
 
     /** Returns the way to stop waiting, as do the next two. */
     public Runnable whenReadable(Tag tag, Runnable then) {
-        // A snapshot is readable a moment before the newest map has it, and a client may look at that next.
-        return waiters.await(() -> applied.covers(tag) && logged.covers(tag), then);
+        return waiters.await(() -> readable.covers(tag), then);
     }
 
     public Runnable whenCurrent(Runnable then) {
@@ -128,6 +129,11 @@ public final class Replica {
     /** From any thread. */
     public State state() {
         return standing.state();
+    }
+
+    /** The writes that are both readable and logged. From any thread. */
+    public ClockMap readable() {
+        return shown.map();
     }
 
     public Status status() {

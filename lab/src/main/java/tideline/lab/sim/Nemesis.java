@@ -62,7 +62,7 @@ final class Nemesis {
             case SEPARATE_PAIR -> network.separate(victim, other);
             case TUNNEL -> network.isolate(victim);
             case STORM -> isolateTrains();
-case SLOW_ROUTE -> slowRoute(victim, other);
+            case SLOW_ROUTE -> slowRoute(victim, other);
             case PAUSE -> pause(victim);
             case SLOW_LANE -> slowLane(victim);
             case KILL -> restartAfter(victim, victim::kill);

@@ -3,6 +3,7 @@ package tideline.lab.sim;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.record.Merge.KEEP;
@@ -11,8 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Op;
+import tideline.sync.State;
 import tideline.sync.host.Lane;
 import tideline.sync.wire.Message;
 
@@ -35,6 +39,45 @@ class SnapshotTest extends Script {
 
         finish();
         assertEquals(1, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSnapshotInTheStoreButNotYetInTheLogEndsNoWait() {
+        returnTooLate();
+        Tag missed = depot.replica().readable().heads().stream()
+                .filter(head -> train.replica().readable().headTick(head.clock()) < head.tick())
+                .findFirst()
+                .orElseThrow();
+        List<Long> installsWhenWoken = new ArrayList<>();
+        Runnable wake = () -> installsWhenWoken.add(train.status().received().snapshots());
+        train.replica().whenReadable(missed, wake);
+        runUntilReceived(train, 1, Message.Chunk.class::isInstance);
+        int shownBefore = train.shown().size();
+        fleet.runUntil(() -> train.shown().size() > shownBefore);
+        train.slowDown(Lane.COMMIT, 5_000);
+
+        fleet.runUntil(() -> train.state() == State.CURRENT || !installsWhenWoken.isEmpty());
+
+        assertEquals(1, train.status().received().snapshots());
+        finish();
+        assertEquals(List.of(1L), installsWhenWoken);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWaitForALocalWriteDoesNotWaitForAnInstall() {
+        returnTooLate();
+        keepWriting();
+        runUntilReceived(train, 1, Message.Chunk.class::isInstance);
+        train.slowDown(Lane.APPLY, 1_000_000);
+        runUntilReceived(train, 1, Message.SnapshotSent.class::isInstance);
+        fleet.runFor(ofSeconds(2));
+        ClockMap before = train.replica().readable();
+
+        save(train, 1);
+        fleet.runFor(ofMillis(10));
+
+        assertEquals(0, snapshotsInstalled());
+        assertNotEquals(before, train.replica().readable());
     }
 
     /** Redis: writes during the copy overflow the buffer, and it starts again for ever. */

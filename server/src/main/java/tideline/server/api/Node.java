@@ -82,9 +82,7 @@ public final class Node {
     }
 
     boolean awaitReadable(Tag tag, Duration timeout, Request request) throws IOException {
-        long readableTick = storage.store().applied().headTick(tag.clock());
-        long loggedTick = storage.log().extent().newest().headTick(tag.clock());
-        return Math.min(readableTick, loggedTick) >= tag.tick()
+        return replica.readable().headTick(tag.clock()) >= tag.tick()
                 || awaitCondition(then -> replica.whenReadable(tag, then), timeout, request);
     }
 

@@ -53,7 +53,7 @@ final class Announcements {
         targets.announce(latest.newest(), vouches, nowMillis, latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS);
     }
 
-    void on(Heartbeat latest, boolean streaming, Held applied) {
+    void on(Heartbeat latest, boolean streaming, Held readable) {
         long nowMillis = context.nowMillis();
         sentMillis = departureOf(latest);
         if (streaming) {
@@ -65,8 +65,8 @@ final class Announcements {
         heartbeatMillis = nowMillis;
         skewMillis = latest.wallMillis() - context.loop().wallMillis();
         latest.stance().lacks().stream()
-                .filter(lack -> sharedLack != null || !applied.covers(lack.witness()))
-                .min(Comparator.comparing((Lack lack) -> applied.covers(lack.witness()))
+                .filter(lack -> sharedLack != null || !readable.covers(lack.witness()))
+                .min(Comparator.comparing((Lack lack) -> readable.covers(lack.witness()))
                         .thenComparingInt(Lack::hops))
                 .ifPresent(lack -> sharedLack = lack);
     }

@@ -213,10 +213,7 @@ public final class Links implements Installation.Barrier {
     }
 
     private void publish() {
-        // A snapshot is readable a moment before the log's maps and the counters say so. Nobody is current until then.
-        if (!parts.sink().installation().isMerging()) {
-            sessions.forEach(Session::updateTargets);
-        }
+        sessions.forEach(Session::updateTargets);
         standing.publish(sessions, dialler, memo);
     }
 

@@ -10,4 +10,5 @@ import tideline.sync.send.Source;
  *
  * @param instance random at each start
  */
-public record Parts(Context context, long instance, Fleet fleet, Source source, Sink sink, Held logged, Held applied) {}
+public record Parts(
+        Context context, long instance, Fleet fleet, Source source, Sink sink, Held logged, Held readable) {}

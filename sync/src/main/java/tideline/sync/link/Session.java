@@ -96,7 +96,7 @@ final class Session implements Inbound.Link {
                 links.reconsider();
             }
             case Heartbeat heartbeat -> {
-                heard.on(heartbeat, wanted || heartbeat.stance().wantsStream(), parts.applied());
+                heard.on(heartbeat, wanted || heartbeat.stance().wantsStream(), parts.readable());
                 links.reconsider();
             }
             case Joined(var membership) -> {
@@ -111,7 +111,7 @@ final class Session implements Inbound.Link {
         if (!isStreaming()) {
             heard.targets().forgetPositions();
         }
-        heard.targets().update(parts.logged(), parts.applied(), parts.sink().applier());
+        heard.targets().update(parts.logged(), parts.readable(), parts.sink().applier());
     }
 
     void pump() {

@@ -25,7 +25,7 @@ final class Targets {
         Debt debt;
         long dueMillis;
         int firstUnlogged;
-        int firstUnapplied;
+        int firstUnreadable;
 
         MapTarget(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
             this.map = map;
@@ -78,7 +78,7 @@ final class Targets {
     }
 
     /** Crosses off what has become readable. */
-    void update(Held logged, Held applied, Applier applier) {
+    void update(Held logged, Held readable, Applier applier) {
         while (!unapplied.isEmpty() && applier.hasApplied(unapplied.element().logEnd())) {
             readableThrough = Math.max(readableThrough, unapplied.remove().through());
         }
@@ -88,8 +88,8 @@ final class Targets {
         while (!maps.isEmpty()) {
             MapTarget target = maps.element();
             target.firstUnlogged = logged.firstMissing(target.map, target.firstUnlogged);
-            target.firstUnapplied = applied.firstMissing(target.map, target.firstUnapplied);
-            if (target.firstUnapplied < target.map.size()) {
+            target.firstUnreadable = readable.firstMissing(target.map, target.firstUnreadable);
+            if (target.firstUnreadable < target.map.size()) {
                 break;
             }
             vouched |= target.vouches;
@@ -112,10 +112,10 @@ final class Targets {
         if (mapsDueMillis() > nowMillis) {
             return null;
         }
-        // Nothing is crossed off during an install, not even an empty map.
         return maps.stream()
-                .filter(target -> target.firstUnapplied < target.map.size())
-                .map(target -> new Tag(target.map.clock(target.firstUnapplied), target.map.tick(target.firstUnapplied)))
+                .filter(target -> target.firstUnreadable < target.map.size())
+                .map(target ->
+                        new Tag(target.map.clock(target.firstUnreadable), target.map.tick(target.firstUnreadable)))
                 .findFirst()
                 .orElse(null);
     }

@@ -9,6 +9,8 @@ import tideline.sync.local.Committer;
 import tideline.sync.local.Confirmations;
 import tideline.sync.local.Context;
 import tideline.sync.local.Counters;
+import tideline.sync.local.Shown;
+import tideline.sync.receive.StagedSnapshot.Outcome;
 
 /**
  * Owns the one snapshot that may be staged, and installs it while local reads and writes go on:
@@ -18,17 +20,19 @@ import tideline.sync.local.Counters;
  *   <li>Stop every outbound stream.
  *   <li>Merge the snapshot into the store, at one instant.
  *   <li>Raise the log's two maps. A crash before this is mended at the next start, from the store's map.
+ *   <li>Only then let it count as {@link Shown}.
  * </ol>
  */
 public final class Installation {
     private static final long KEEP_MILLIS = 60 * 60_000;
 
+    private record Job(StagedSnapshot staged, String peer, Consumer<Outcome> then) {}
+
     private sealed interface Phase {}
 
     private record Idle() implements Phase {}
 
-    private record Draining(StagedSnapshot staged, String peer, Consumer<StagedSnapshot.Outcome> then)
-            implements Phase {}
+    private record Draining(Job job) implements Phase {}
 
     private record Merging() implements Phase {}
 
@@ -44,17 +48,24 @@ public final class Installation {
     private final Committer committer;
     private final Applier applier;
     private final Confirmations confirmations;
+    private final Shown shown;
     private final Shortfall shortfall;
     private @Nullable StagedSnapshot staging;
     private Phase phase = new Idle();
 
     public Installation(
-            Context context, Counters counters, Committer committer, Applier applier, Confirmations confirmations) {
+            Context context,
+            Counters counters,
+            Committer committer,
+            Applier applier,
+            Confirmations confirmations,
+            Shown shown) {
         this.context = context;
         this.counters = counters;
         this.committer = committer;
         this.applier = applier;
         this.confirmations = confirmations;
+        this.shown = shown;
         this.shortfall = new Shortfall(context);
     }
 
@@ -68,31 +79,10 @@ public final class Installation {
     }
 
     public void advance(Barrier barrier) {
-        if (phase instanceof Draining(var staged, var peer, var then)
-                && !staged.isBusy()
-                && !committer.isLoggingDeliveries()
-                && applier.hasApplied(Long.MAX_VALUE)) {
-            phase = new Merging();
-            barrier.beforeInstall();
-            staged.install(outcome -> {
-                Runnable finish = () -> {
-                    phase = new Idle();
-                    staged.discard();
-                    committer.holdDeliveries(false);
-                    barrier.afterInstall(outcome == StagedSnapshot.Outcome.DONE);
-                    then.accept(outcome);
-                    context.changed();
-                };
-                if (outcome == StagedSnapshot.Outcome.DONE) {
-                    counters.snapshotsInstalled++;
-                    committer.raise(staged.map(), () -> {
-                        noteInstalled(staged.map(), peer);
-                        finish.run();
-                    });
-                } else {
-                    finish.run();
-                }
-            });
+        if (phase instanceof Draining(var job) && isDrained(job)) {
+            merge(job, barrier);
+        } else if (phase instanceof Merging) {
+            shown.withhold();
         }
     }
 
@@ -124,17 +114,47 @@ public final class Installation {
         return staging;
     }
 
-    void install(StagedSnapshot staged, String peer, Consumer<StagedSnapshot.Outcome> then) {
+    void install(StagedSnapshot staged, String peer, Consumer<Outcome> then) {
         staging = null;
-        phase = new Draining(staged, peer, then);
+        phase = new Draining(new Job(staged, peer, then));
         committer.holdDeliveries(true);
         context.changed();
     }
 
-    private void noteInstalled(ClockMap installed, String peer) {
+    private boolean isDrained(Job job) {
+        return !job.staged().isBusy() && !committer.isLoggingDeliveries() && applier.hasApplied(Long.MAX_VALUE);
+    }
 
-        confirmations.confirm(confirmations.ownPartOf(installed));
-        context.report(new Event.SnapshotInstalled(peer));
+    private void merge(Job job, Barrier barrier) {
+        phase = new Merging();
+        barrier.beforeInstall();
+        shown.withhold();
+        job.staged().install(outcome -> onMerged(job, outcome, barrier));
+    }
+
+    private void onMerged(Job job, Outcome outcome, Barrier barrier) {
+        if (outcome == Outcome.DONE) {
+            committer.raise(job.staged().map(), () -> onRaised(job, barrier));
+        } else {
+            finish(job, outcome, barrier);
+        }
+    }
+
+    private void onRaised(Job job, Barrier barrier) {
+        counters.snapshotsInstalled++;
+        confirmations.confirm(confirmations.ownPartOf(job.staged().map()));
+        context.report(new Event.SnapshotInstalled(job.peer()));
+        finish(job, Outcome.DONE, barrier);
+    }
+
+    private void finish(Job job, Outcome outcome, Barrier barrier) {
+        phase = new Idle();
+        shown.release();
+        job.staged().discard();
+        committer.holdDeliveries(false);
+        barrier.afterInstall(outcome == Outcome.DONE);
+        job.then().accept(outcome);
+        context.changed();
     }
 
     private void discard() {
