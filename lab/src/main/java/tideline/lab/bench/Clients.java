@@ -22,6 +22,10 @@ import tideline.record.Key;
 final class Clients {
     private static final int BATCHES_PER_SECOND = 100;
 
+    interface Sender {
+        Answer send(String method, String path, byte[] json) throws IOException, InterruptedException;
+    }
+
     private final Api api;
     private final Expected expected;
     private final List<Writer> writers;
@@ -74,10 +78,15 @@ final class Clients {
      * @param query empty, or more parameters, each after an {@code &}
      */
     int send(Edit edit, String query) throws IOException, InterruptedException {
+        return send(edit, query, api::send);
+    }
+
+    /** The same, by another way than the usual client. */
+    int send(Edit edit, String query, Sender sender) throws IOException, InterruptedException {
         expected.sending(edit);
         String path = pathOf(edit.key()) + "?merge=" + Ndjson.word(edit.merge()) + query;
         Answer answer =
-                api.send(edit.op().name(), path, edit.fields().isEmpty() ? new byte[0] : Ndjson.body(edit.fields()));
+                sender.send(edit.op().name(), path, edit.fields().isEmpty() ? new byte[0] : Ndjson.body(edit.fields()));
         expected.saved(edit, tagIn(answer.json().path("tag")));
         return answer.status();
     }

@@ -19,6 +19,10 @@ final class LocalWritesBench extends Benchmark {
     @Option(names = "--clients", description = "How many send single requests, each waiting for its last answer.")
     private int clientCount = 64;
 
+    private interface Call {
+        void make(Clients client, BareClient socket) throws IOException, InterruptedException;
+    }
+
     @Override
     void measure(Site site, Report report) throws IOException, InterruptedException {
         ReplicaProcess depot = site.depot(Past.DEPOT);
@@ -30,29 +34,26 @@ final class LocalWritesBench extends Benchmark {
                 .toList();
 
         Progress.say("sending batches to a train");
-        Latencies batches = flatOut(clients.subList(0, BATCH_CLIENTS), each -> each.send(each.next(BATCH)));
+        Latencies batches = flatOut(clients.subList(0, BATCH_CLIENTS), train, (each, _) -> each.send(each.next(BATCH)));
         report.put("batched_writes_per_second", batches.count() * BATCH / seconds);
         batches.reportTo(report, "batch");
 
         Progress.say("sending single requests");
         List<Clients> rest = clients.subList(BATCH_CLIENTS, clients.size());
-        Latencies singles = flatOut(rest, each -> each.send(each.next(1).getFirst(), ""));
+        Latencies singles = flatOut(rest, train, (each, socket) -> each.send(each.next(1).getFirst(), "", socket));
         report.put("clients", clientCount).put("single_writes_per_second", singles.count() / seconds);
         singles.reportTo(report, "single");
         Agreement.check(site, report);
     }
 
-    private Latencies flatOut(List<Clients> clients, Parallel.Action<Clients> call)
+    private Latencies flatOut(List<Clients> clients, Train train, Call call)
             throws IOException, InterruptedException {
         Latencies latencies = new Latencies();
         Stopwatch watch = new Stopwatch();
         Parallel.forEach(clients, each -> {
-            for (double sent; (sent = watch.seconds()) < WARM_UP_SECONDS + seconds; ) {
-                call.apply(each);
-                if (sent >= WARM_UP_SECONDS) {
-                    latencies.record(watch.seconds() - sent);
-                }
-            }
+            try (BareClient socket = new BareClient(train.replica().spec().http())) {
+ for (double sent; (sent = watch.seconds()) < WARM_UP_SECONDS + seconds; ) {
+                call.make(each, socket); if (sent >= WARM_UP_SECONDS) { latencies.record(watch.seconds() - sent); } } }
         });
         return latencies;
     }
