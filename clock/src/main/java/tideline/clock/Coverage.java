@@ -166,7 +166,8 @@ public final class Coverage {
         List<Tag> pending = new ArrayList<>(map.heads());
         while (!pending.isEmpty()) {
             Tag last = pending.removeLast();
-            long held = covers(last) ? last.tick() : tickOf(last.clock());
+            long held =
+                    ticks.get(last.clock()) >= last.tick() ? last.tick() : Math.min(last.tick(), tickOf(last.clock()));
             // Two branches of a fork can name one ancestor, at different ticks.
             long from = Math.max(held, visited.raise(last.clock(), last.tick()));
             if (from < last.tick()) {

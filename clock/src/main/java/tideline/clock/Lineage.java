@@ -75,6 +75,19 @@ public final class Lineage {
         return ordinal < 0 ? null : writerAt(ordinal);
     }
 
+    /** The last tag of each of one writer's clocks among these spans. */
+    public synchronized List<Tag> lastTagsOf(String writer, Spans spans) {
+        List<Tag> tags = new ArrayList<>();
+        int number = writerNumbers.getOrDefault(writer, -1);
+        for (int i = 0; i < spans.size(); i++) {
+            int ordinal = (int) ordinalsFromOne.get(spans.clock(i)) - 1;
+            if (ordinal >= 0 && packed[starts[ordinal] + 1] >>> 32 == number) {
+                tags.add(new Tag(spans.clock(i), spans.lastTick(i)));
+            }
+        }
+        return tags;
+    }
+
     public synchronized int size() {
         return size;
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
-import tideline.clock.Spans;
 import tideline.clock.Tag;
 import tideline.record.block.Block;
 
@@ -54,14 +53,7 @@ public final class Confirmations {
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
     public ClockMap ownPartOf(List<Block> blocks) {
         List<Tag> own = new ArrayList<>();
-        for (Block block : blocks) {
-            Spans spans = block.spans();
-            for (int i = 0; i < spans.size(); i++) {
-                if (context.name().equals(context.lineage().writerOf(spans.clock(i)))) {
-                    own.add(new Tag(spans.clock(i), spans.lastTick(i)));
-                }
-            }
-        }
+        blocks.forEach(block -> own.addAll(context.lineage().lastTagsOf(context.name(), block.spans())));
         return ClockMap.of(own);
     }
 
@@ -70,7 +62,9 @@ public final class Confirmations {
     }
 
     void wrote(Tag last) {
-        written = written.join(ClockMap.of(List.of(last)), context.lineage());
+        ClockMap latest = ClockMap.of(List.of(last));
+        boolean isOnlyHead = written.size() == 1 && written.clock(0) == last.clock();
+        written = isOnlyHead ? latest : written.join(latest, context.lineage());
     }
 
     boolean coversOwnPartOf(ClockMap map) {
