@@ -163,14 +163,16 @@ public final class Committer {
             }
         }
         // Callbacks may start the next commit, so they come only once the applier has all of this one.
+        for (int i = 0; i < slice.size(); i++) {
+            slice.get(i).done().accept(commit.outcomes().get(i));
+        }
+        // Waking the clients takes as long as an fsync, and the disk need not stand idle meanwhile.
+        commitNext();
         int from = 0;
         for (Request request : group) {
             int to = from + request.edits().size();
             request.done().accept(new WriteOutcome.Saved(tags.subList(from, to)));
             from = to;
-        }
-        for (int i = 0; i < slice.size(); i++) {
-            slice.get(i).done().accept(commit.outcomes().get(i));
         }
     }
 
