@@ -41,7 +41,7 @@ public final class RocksStore implements Store {
         this.budget = budget;
         this.workers = new Workers("store", budget.foldThreads());
         this.hot = new HotRecords(budget.flushBytes() / 2);
-        this.standings = new Standings(lineage, budget.flushBytes() / 2);
+        this.standings = new Standings(lineage, budget.flushBytes());
         this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);

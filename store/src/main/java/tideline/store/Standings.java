@@ -1,9 +1,13 @@
 package tideline.store;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -12,6 +16,7 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.merge.Origin;
 import tideline.record.merge.Standing;
+import tideline.store.work.Workers;
 
 /**
  * Whose values stand in the records that this replica's clients write often. A {@code keep} write must know that, and
@@ -20,6 +25,11 @@ import tideline.record.merge.Standing;
  */
 final class Standings {
     private static final int SEEN_KEYS = 1 << 14;
+
+    /** Fewer are read sooner than another thread can be woken. */
+    private static final int KEYS_TO_A_READER = 100;
+
+    private static final int MOST_READERS = 8;
 
     /** @param step when it was last right. It has taken in every local write since. */
     private record Known(Standing standing, long step, long sizeBytes) {}
@@ -46,13 +56,26 @@ final class Standings {
             sizeBytes = 0;
         }
         next = null;
-        Map<Key, Standing> used = new HashMap<>();
-        Origin origin = new Origin(key -> used.computeIfAbsent(key, _ -> find(key, view, writer, first.clock())));
-        List<Write> writes = origin.prepare(edits, first, view.highestStamp(), wallMillis);
+        Map<Key, Standing> used = findAll(Origin.keysToRead(edits), key -> find(key, view, writer, first.clock()));
+        List<Write> writes = Origin.prepare(edits, used, first, view.highestStamp(), wallMillis);
         edits.forEach(edit -> forget(edit.key()));
         used.forEach((key, standing) -> offer(key, new Known(standing, view.step(), standing.sizeBytes())));
         next = new Tag(first.clock(), first.tick() + writes.size());
         return writes;
+    }
+
+    /** Many are read on several threads, since each may have to wait for the disk. */
+    private static Map<Key, Standing> findAll(List<Key> keys, Function<Key, Standing> find) {
+        Map<Key, Standing> found = new ConcurrentHashMap<>(keys.size());
+        int readers = Math.clamp(keys.size() / KEYS_TO_A_READER, 1, MOST_READERS);
+        Executor threads = readers == 1 ? Runnable::run : ForkJoinPool.commonPool();
+        CompletableFuture<?>[] reads = new CompletableFuture<?>[readers];
+        for (int i = 0; i < readers; i++) {
+            List<Key> share = keys.subList(i * keys.size() / readers, (i + 1) * keys.size() / readers);
+            reads[i] = CompletableFuture.runAsync(() -> share.forEach(key -> found.put(key, find.apply(key))), threads);
+        }
+        Workers.await(CompletableFuture.allOf(reads));
+        return found;
     }
 
     private Standing find(Key key, ContentsView view, String writer, long clock) {

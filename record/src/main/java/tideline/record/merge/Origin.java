@@ -2,8 +2,10 @@ package tideline.record.merge;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import tideline.clock.Lineage;
 import tideline.clock.Stamps;
@@ -20,12 +22,18 @@ public final class Origin {
 
     /** @param held all that this replica holds of a record, at one instant */
     public Origin(Lineage lineage, String writer, Function<Key, RecordState> held) {
-        this(key -> new Standing(held.apply(key), lineage, writer));
+        this.held = key -> new Standing(held.apply(key), lineage, writer);
     }
 
-    /** @param held what stands in a record here, at one instant. It is changed to stand as after the writes. */
-    public Origin(Function<Key, Standing> held) {
-        this.held = held;
+    /** The records that these edits must look at, each once. */
+    public static List<Key> keysToRead(List<Edit> edits) {
+        Set<Key> keys = new LinkedHashSet<>();
+        for (Edit edit : edits) {
+            if (edit.merge() == Merge.KEEP) {
+                keys.add(edit.key());
+            }
+        }
+        return List.copyOf(keys);
     }
 
     /**
@@ -36,11 +44,13 @@ public final class Origin {
      */
     public List<Write> prepare(List<Edit> edits, Tag first, long highestStamp, long wallMillis) {
         Map<Key, Standing> records = new HashMap<>();
-        for (Edit edit : edits) {
-            if (edit.merge() == Merge.KEEP) {
-                records.computeIfAbsent(edit.key(), held);
-            }
-        }
+        keysToRead(edits).forEach(key -> records.put(key, held.apply(key)));
+        return prepare(edits, records, first, highestStamp, wallMillis);
+    }
+
+    /** The same, for a caller that has read the records itself. They are changed to stand as after the writes. */
+    public static List<Write> prepare(
+            List<Edit> edits, Map<Key, Standing> records, Tag first, long highestStamp, long wallMillis) {
         List<Write> writes = new ArrayList<>(edits.size());
         long stamp = highestStamp;
         for (Edit edit : edits) {

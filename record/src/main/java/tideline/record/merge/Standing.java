@@ -1,6 +1,7 @@
 package tideline.record.merge;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -24,10 +24,12 @@ import tideline.record.Replaced;
  * all that is here, so an edit costs only as much as the fields that it touches.
  */
 public final class Standing {
-    /** Roughly what the collections below take for one value. */
-    private static final int VALUE_BYTES = 200;
+    // Roughly what the collections below take for each.
+    private static final int FIELD_BYTES = 150;
+    private static final int WRITE_BYTES = 80;
 
-    private final LongPredicate isOwnWriters;
+    /** The writer's own writes, which stand here under the clocks of its earlier runs. */
+    private final List<Tag> own = new ArrayList<>(0);
 
     /** Highest stamp last, so the last is the one shown. Under no name are the claims that the record exists. */
     private final Map<Slice, List<Tag>> byField = new LinkedHashMap<>();
@@ -35,20 +37,27 @@ public final class Standing {
     /** How many values each write has left. */
     private final NavigableMap<Tag, Integer> valueCounts = new TreeMap<>();
 
-    private long sizeBytes = VALUE_BYTES;
+    private long fieldBytes = FIELD_BYTES;
 
     public Standing(RecordState held, Lineage lineage, String writer) {
-        this.isOwnWriters = clock -> writer.equals(lineage.writerOf(clock));
+
         for (Version version : held.survivors().reversed()) {
-            version.cells().stream()
-                    .filter(cell -> !cell.value().isNone())
-                    .forEach(cell -> add(cell.name(), version.tag()));
+            List<Slice> names = new ArrayList<>();
+            for (Cell cell : version.cells()) {
+                if (!cell.value().isNone()) {
+                    names.add(cell.name());
+                }
+            }
+            add(names, version.tag());
+            if (writer.equals(lineage.writerOf(version.clock()))) {
+                own.add(version.tag());
+            }
         }
     }
 
     /** About how much memory it takes. It keeps no values, nor anything else of the state that it was made from. */
     public long sizeBytes() {
-        return sizeBytes;
+        return fieldBytes + (long) WRITE_BYTES * valueCounts.size();
     }
 
     /** Takes in an edit, and returns what its write must say that it replaces. */
@@ -59,6 +68,8 @@ public final class Standing {
                 edit.op() != Op.DELETE && edit.fields().stream().allMatch(field -> field.json() == null);
         NavigableMap<Tag, List<String>> losses = new TreeMap<>();
         Set<Tag> resolves = new HashSet<>(edit.resolves());
+        own.removeIf(earlier -> earlier.clock() == tag.clock() || !valueCounts.containsKey(earlier));
+        resolves.addAll(own);
         for (Slice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {
             Field field = fields.get(name);
             if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
@@ -69,27 +80,22 @@ public final class Standing {
         }
         if (claimsExistence) {
             remove(Slice.NONE, claim -> edit.merge() == Merge.LATEST || claim.clock() == tag.clock());
-            add(Slice.NONE, tag);
+            add(List.of(Slice.NONE), tag);
         }
-        fields.forEach((name, field) -> {
-            if (field.json() != null) {
-                add(name, tag);
-            }
-        });
+        fields.values().removeIf(field -> field.json() == null);
+        add(fields.keySet(), tag);
         return edit.merge() == Merge.KEEP ? shortestFormOf(losses) : List.of();
     }
 
-    /** A value replaces the one shown, its own writer's, and those that it names. */
+    /** A value replaces the one shown, its own clock's, and those that it resolves, as it does its writer's. */
     private void overwrite(Slice name, long ownClock, Set<Tag> resolves, Map<Tag, List<String>> losses) {
         List<Tag> rivals = byField.get(name);
         if (rivals == null) {
             return;
         }
         Tag shown = rivals.getLast();
-        Predicate<Tag> goes = rival -> rival.equals(shown)
-                || rival.clock() == ownClock
-                || resolves.contains(rival)
-                || isOwnWriters.test(rival.clock());
+        Predicate<Tag> goes = rival ->
+                rival.equals(shown) || rival.clock() == ownClock || (!resolves.isEmpty() && resolves.contains(rival));
         for (Tag lost : remove(name, goes)) {
             // A clock's next value replaces its last, so there is no need to say so.
             if (lost.clock() != ownClock) {
@@ -119,20 +125,30 @@ public final class Standing {
         losses.computeIfAbsent(lost, _ -> new ArrayList<>()).add(name.text());
     }
 
-    private void add(Slice name, Tag tag) {
-        byField.computeIfAbsent(name.copy(), _ -> new ArrayList<>(2)).add(tag);
-        sizeBytes += VALUE_BYTES + name.size();
-        valueCounts.merge(tag, 1, Integer::sum);
+    private void add(Collection<Slice> names, Tag tag) {
+        for (Slice name : names) {
+            List<Tag> rivals = byField.get(name);
+            if (rivals == null) {
+                rivals = new ArrayList<>(2);
+                byField.put(name.copy(), rivals);
+                fieldBytes += FIELD_BYTES + name.size();
+            }
+            rivals.add(tag);
+        }
+        if (!names.isEmpty()) {
+            valueCounts.put(tag, names.size());
+        }
     }
 
     private List<Tag> remove(Slice name, Predicate<Tag> goes) {
         List<Tag> gone = new ArrayList<>(2);
         byField.computeIfPresent(name, (_, rivals) -> {
             rivals.removeIf(rival -> goes.test(rival) && gone.add(rival));
+            fieldBytes -= rivals.isEmpty() ? FIELD_BYTES + name.size() : 0;
             return rivals.isEmpty() ? null : rivals;
         });
         gone.forEach(tag -> valueCounts.computeIfPresent(tag, (_, count) -> count == 1 ? null : count - 1));
-        sizeBytes -= (long) gone.size() * (VALUE_BYTES + name.size());
+
         return gone;
     }
 }
