@@ -24,6 +24,7 @@ public final class Log implements AutoCloseable {
     private final Appender appender;
     private final Catalog catalog;
     private final SealedFiles sealedFiles;
+    private final SharedBlocks shared;
     private final AtomicLong sealBefore = new AtomicLong();
 
     private Log(Disk disk, Lineage lineage, LogLimits limits) {
@@ -33,6 +34,7 @@ public final class Log implements AutoCloseable {
         this.appender = new Recovery(disk, lineage).recover(limits);
         this.catalog = appender.catalog();
         this.sealedFiles = new SealedFiles(disk, catalog);
+        this.shared = new SharedBlocks(limits.segmentBytes());
     }
 
     /**
@@ -83,6 +85,7 @@ public final class Log implements AutoCloseable {
     /** Deletes the files that {@link #truncate} dropped, and seals the open segment if it is old. About once a second. */
     public void maintain(long wallMillis) {
         sealedFiles.deleteDropped();
+        shared.age();
         catalog.change(index -> index.notAfter(wallMillis));
         Segment open = catalog.index().open();
         boolean old = wallMillis - open.arrivals().firstMillis() >= limits.retentionMillis() / 10;
@@ -119,7 +122,7 @@ public final class Log implements AutoCloseable {
         return position < index.first().start()
                 ? new Read.Gone()
                 : new Scan(position, Math.min(limit, index.open().end()), held, maxBytes)
-                        .run(disk, catalog, appender.recent());
+                        .run(disk, catalog, appender.recent(), shared);
     }
 
     /** Corrects the segment that a read found damaged, if single bytes are all that is wrong. On the repacking thread. */

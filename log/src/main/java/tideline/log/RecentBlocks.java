@@ -28,7 +28,7 @@ final class RecentBlocks {
         return blocksByStart.floorEntry(position);
     }
 
-    private static long memoryOf(Block block) {
+    static long memoryOf(Block block) {
         return 200L + block.bytes().length + 3L * Long.BYTES * block.spans().size();
     }
 }

@@ -19,6 +19,7 @@ final class Scan {
     private long next;
     private long foundBytes;
     private long scannedBytes;
+    private boolean overlapped;
 
     /** {@code limit} must not be beyond the log's end. */
     Scan(long position, long limit, Coverage held, int maxBytes) {
@@ -28,13 +29,14 @@ final class Scan {
         this.maxBytes = maxBytes;
     }
 
-    Read run(Disk disk, Catalog catalog, RecentBlocks recent) {
+    Read run(Disk disk, Catalog catalog, RecentBlocks recent, SharedBlocks shared) {
         while (wantsMore()) {
             Index index = catalog.index();
             if (next < index.first().start()) {
                 return foundOr(new Read.Gone());
             }
             Map.Entry<Long, Block> inMemory = recent.holding(next);
+            inMemory = inMemory == null ? shared.holding(next) : inMemory;
             if (inMemory != null) {
                 consider(inMemory.getKey(), inMemory.getValue());
                 continue;
@@ -42,7 +44,7 @@ final class Scan {
             Segment segment = index.holding(next);
             if (!segment.hasNewsFor(held)) {
                 next = Math.min(segment.end(), limit);
-            } else if (!readFrom(disk, segment) && isStillListed(segment, catalog.index())) {
+            } else if (!readFrom(disk, segment, shared) && isStillListed(segment, catalog.index())) {
                 return foundOr(new Read.Damaged(segment.end()));
             }
         }
@@ -50,13 +52,18 @@ final class Scan {
     }
 
     /** False if the file is missing or damaged. */
-    private boolean readFrom(Disk disk, Segment segment) {
+    private boolean readFrom(Disk disk, Segment segment, SharedBlocks shared) {
         try (Disk.File file = disk.openToRead(segment.name().file())) {
             if (file == null) {
                 return false;
             }
             for (BlockCursor cursor = new BlockCursor(file, segment, next); cursor.hasNext() && wantsMore(); ) {
-                consider(cursor.position(), cursor.next());
+                long start = cursor.position();
+                Block block = cursor.next();
+                if (start >= next) {
+                    shared.offer(start, block);
+                }
+                consider(start, block);
             }
             return true;
         } catch (MalformedException _) {
@@ -74,6 +81,11 @@ final class Scan {
         if (end <= next) {
             return;
         }
+        // Blocks from before and after a repacking can overlap, and one read must not give a write twice.
+        if (start < next && !found.isEmpty()) {
+            overlapped = true;
+            return;
+        }
         next = end;
         scannedBytes += block.bytes().length;
         if (!held.covers(block.spans())) {
@@ -83,7 +95,10 @@ final class Scan {
     }
 
     private boolean wantsMore() {
-        return next < limit && (found.isEmpty() || foundBytes < maxBytes) && scannedBytes < MOST_SCANNED_BYTES;
+        return next < limit
+                && !overlapped
+                && (found.isEmpty() || foundBytes < maxBytes)
+                && scannedBytes < MOST_SCANNED_BYTES;
     }
 
     /** The caller gets what came before the obstacle, and meets it in its next read. */

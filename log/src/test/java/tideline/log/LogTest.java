@@ -17,6 +17,7 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.memory.MemoryDisk;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 
 class LogTest {
     private static final LogLimits LIMITS = new LogLimits(100_000, Long.MAX_VALUE, 4096);
@@ -92,6 +93,33 @@ class LogTest {
         long readBefore = disk.bytesRead();
         assertEquals(history.tags(1480, 1500), readAll(log, 1480, history.heldAt(1480)));
         assertEquals(readBefore, disk.bytesRead());
+    }
+
+    @Test
+    void aCrowdOfReadersSharesOnePassOverTheFilesWhileItLasts() {
+        append(100);
+        readAll(log);
+        readAll(log);
+        long readBefore = disk.bytesRead();
+        assertEquals(history.tags(0, 500), readAll(log));
+        assertEquals(readBefore, disk.bytesRead());
+
+        for (int second = 0; second < 10; second++) {
+            log.maintain(0);
+        }
+        assertEquals(history.tags(0, 500), readAll(log));
+        assertTrue(disk.bytesRead() > readBefore);
+    }
+
+    @Test
+    void aReadStopsRatherThanGiveAWriteFromBothBeforeAndAfterARepacking() {
+        append(100);
+        log.read(0, 10, history.heldAt(0), 1 << 20);
+        log.read(0, 10, history.heldAt(0), 1 << 20);
+        while (log.repack()) {}
+
+        Read.Found found = assertInstanceOf(Read.Found.class, log.read(0, 500, history.heldAt(0), 1 << 20));
+        assertEquals(found.next(), Blocks.writeCount(found.blocks()));
     }
 
     @Test
