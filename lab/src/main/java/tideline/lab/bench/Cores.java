@@ -18,12 +18,20 @@ final class Cores {
     /** The last so many, or those before them, and so on. Trains share cores rather than take the first quarter. */
     static String ofTrain(int number, int each) throws IOException {
         List<Integer> allowed = allowed();
-        int sets = Math.max(1, allowed.size() * 3 / 4 / each);
-        return text(allowed, Math.max(0, allowed.size() - each * (1 + number % sets)), each);
+        return text(allowed, Math.max(0, allowed.size() - each * (1 + number % sets(each))), each);
+    }
+
+    /** As {@link #ofTrain}, but never those of the first train, if there are others. */
+    static String ofCrowd(int number, int each) throws IOException {
+        return ofTrain(1 + number % Math.max(1, sets(each) - 1), each);
     }
 
     static String leftToTheDepot(int each) throws IOException {
         return text(allowed(), 0, each);
+    }
+
+    private static int sets(int each) throws IOException {
+        return Math.max(1, allowed().size() * 3 / 4 / each);
     }
 
     private static String text(List<Integer> allowed, int from, int count) {

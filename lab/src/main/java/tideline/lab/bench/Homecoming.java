@@ -75,9 +75,14 @@ final class Homecoming {
             Thread.sleep(WARM_UP);
             fleet.latencies().reset();
             crew.startTiming();
-            double safeSeconds = restoreLinks(meanwhile);
+            // With cores of its own the first train is current long before the rest, and its calm would flatter the
+            // tail.
+            boolean apart = site.hasCrowdApart();
+            double safeSeconds = restoreLinks(meanwhile, apart ? () -> crew.reportTo(report) : () -> {});
             report.put("seconds", seconds()).put("own_backlog_safe_seconds", safeSeconds);
-            crew.reportTo(report);
+            if (!apart) {
+                crew.reportTo(report);
+            }
             fleet.latencies().reportTo(report, "depot_batch");
         }
         report.put("depot_cpu_seconds", depotCpuSeconds);
@@ -118,7 +123,8 @@ final class Homecoming {
     }
 
     /** Returns how long the first train's own backlog took to be safe. */
-    private double restoreLinks(Meanwhile meanwhile) throws IOException, InterruptedException {
+    private double restoreLinks(Meanwhile meanwhile, Runnable onFirstTrainCurrent)
+            throws IOException, InterruptedException {
         Progress.say("restoring the links");
         Duration poll = Duration.ofMillis(trains.size() == 1 ? 20 : 100);
         Meter meter = new Meter(depot);
@@ -127,7 +133,13 @@ final class Homecoming {
             meanwhile.run();
             return true;
         });
-        arrivals = Parallel.map(trains, train -> Arrival.watch(site, train, poll));
+        arrivals = Parallel.map(trains, train -> {
+            Arrival arrival = Arrival.watch(site, train, poll);
+            if (train.equals(trains.getFirst())) {
+                onFirstTrainCurrent.run();
+            }
+            return arrival;
+        });
         depotCpuSeconds = meter.cpuSeconds();
         Progress.say("all are current after %.2f s", seconds());
         allCurrent.countDown();

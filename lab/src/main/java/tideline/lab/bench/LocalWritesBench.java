@@ -40,20 +40,25 @@ final class LocalWritesBench extends Benchmark {
 
         Progress.say("sending single requests");
         List<Clients> rest = clients.subList(BATCH_CLIENTS, clients.size());
-        Latencies singles = flatOut(rest, train, (each, socket) -> each.send(each.next(1).getFirst(), "", socket));
+        Latencies singles =
+                flatOut(rest, train, (each, socket) -> each.send(each.next(1).getFirst(), "", socket));
         report.put("clients", clientCount).put("single_writes_per_second", singles.count() / seconds);
         singles.reportTo(report, "single");
         Agreement.check(site, report);
     }
 
-    private Latencies flatOut(List<Clients> clients, Train train, Call call)
-            throws IOException, InterruptedException {
+    private Latencies flatOut(List<Clients> clients, Train train, Call call) throws IOException, InterruptedException {
         Latencies latencies = new Latencies();
         Stopwatch watch = new Stopwatch();
         Parallel.forEach(clients, each -> {
             try (BareClient socket = new BareClient(train.replica().spec().http())) {
- for (double sent; (sent = watch.seconds()) < WARM_UP_SECONDS + seconds; ) {
-                call.make(each, socket); if (sent >= WARM_UP_SECONDS) { latencies.record(watch.seconds() - sent); } } }
+                for (double sent; (sent = watch.seconds()) < WARM_UP_SECONDS + seconds; ) {
+                    call.make(each, socket);
+                    if (sent >= WARM_UP_SECONDS) {
+                        latencies.record(watch.seconds() - sent);
+                    }
+                }
+            }
         });
         return latencies;
     }

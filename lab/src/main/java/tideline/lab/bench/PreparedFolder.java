@@ -95,12 +95,14 @@ final class PreparedFolder implements AutoCloseable {
 
     /** RocksDB never changes a table, so copies can link to it, and many trains fit on one disk. */
     private void shareStore(Path target) throws IOException {
+        boolean sameDisk =
+                Files.getFileStore(Files.createDirectories(target)).equals(Files.getFileStore(folder.store()));
         try (Stream<Path> paths = Files.walk(folder.store())) {
             for (Path path : paths.toList()) {
                 Path copy = target.resolve(folder.store().relativize(path));
                 if (Files.isDirectory(path)) {
                     Files.createDirectories(copy);
-                } else if (path.toString().endsWith(".sst")) {
+                } else if (sameDisk && path.toString().endsWith(".sst")) {
                     Files.createLink(copy, path);
                 } else {
                     Files.copy(path, copy);

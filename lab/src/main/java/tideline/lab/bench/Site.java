@@ -7,7 +7,9 @@ import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.Folders;
 import tideline.lab.fleet.LinkProxy;
@@ -28,6 +30,7 @@ final class Site implements AutoCloseable {
     private final Expected expected;
     private final List<ReplicaProcess> replicas = new ArrayList<>();
     private final List<LinkProxy> links = new ArrayList<>();
+    private final Map<String, Path> crowd = new HashMap<>();
 
     Site(SiteOptions options) throws IOException, GeneralSecurityException {
         this.options = options;
@@ -58,11 +61,23 @@ final class Site implements AutoCloseable {
     }
 
     String coresOfTrain(int number) throws IOException {
-        return Cores.ofTrain(number, options.trainCores);
+        return crowd.containsKey(Train.nameOf(number))
+                ? Cores.ofCrowd(number, options.trainCores)
+                : Cores.ofTrain(number, options.trainCores);
     }
 
     Path folderOf(String name) {
-        return root.resolve(name);
+        return crowd.getOrDefault(name, root.resolve(name));
+    }
+
+    /** Keeps trains that are there only as load away from the others: off the first train's cores, and on another disk. */
+    void setApart(List<String> trains, Path dir) throws IOException {
+        Path folder = Files.createTempDirectory(dir, "tideline-crowd-");
+        trains.forEach(name -> crowd.put(name, folder.resolve(name)));
+    }
+
+    boolean hasCrowdApart() {
+        return !crowd.isEmpty();
     }
 
     Path certify(String name) throws IOException {
@@ -129,6 +144,10 @@ final class Site implements AutoCloseable {
             link.close();
         }
         Folders.delete(root);
+        for (Path folder :
+                crowd.values().stream().map(Path::getParent).distinct().toList()) {
+            Folders.delete(folder);
+        }
     }
 
     private Train trainOn(String cores, ReplicaProcess depot, String... flags) throws IOException {

@@ -1,8 +1,10 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.clock.ClockMap;
@@ -29,11 +31,21 @@ final class StormBench extends Benchmark {
     @Option(names = "--seconds", description = "The time over which the stand-ins come.")
     private int seconds = 60;
 
+    @Option(
+            names = "--crowd-dir",
+            description =
+                    "Puts all trains but the first in this folder, on another disk, and off the first one's cores.")
+    private @Nullable Path crowdDir;
+
     private final Latencies toVerdict = new Latencies();
 
     @Override
     void measure(Site site, Report report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trains);
+        if (crowdDir != null && trains > 1) {
+            site.setApart(Homecoming.names(trains).subList(1, trains), crowdDir);
+        }
+        report.put("crowd_apart", site.hasCrowdApart());
         ClockMap heldByTrains;
         try (Past past = new Past(site, held + writes)) {
             past.logged(held);
