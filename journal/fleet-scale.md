@@ -36,7 +36,7 @@ expected to be short by about a third. It was far worse: 187 s to current at the
 - **We scaled from 240 writers.** With 2,400, on a smaller heap, a train's steady cost was 0.13 core and not 0.08.
 - **We forgot the compaction.** Every machine was full from 590 s, half a minute before the first train returned.
 - **Overload compounds.** A train that is kept waiting has more to fetch, and 186 trains moved to a second depot, though
-  the killed one had only 39. We did not find out why.
+  the killed one had only 39. See below.
 - **The check itself got in the way.** Replicas that had settled were exporting 0.3 GB each on the same cores as those
   still catching up.
 
@@ -45,6 +45,21 @@ What it did show is that overload costs only time: 7 million checks found no hol
 At 10,000 writes a second on the same machines the median fell to 6 s and every promise held, yet the p99 was 90 s. All 13
 late trains were on two saturated machines. With 11 returning trains to a machine, the p99 of 700 is simply the slowest
 machine, so a shared rig needs room to spare on its worst host and not on its average one.
+
+## Why 186 trains changed depot
+
+The run's logs were not kept, so this is inference. The depot that was killed accounts for 39.
+
+| suspect | finding |
+|---|---|
+| A busy depot sent them on | No. That takes 96 backlogs at one depot, and each had 39 trains. |
+| Heartbeats wait behind slow work | No. In the simulator, with every lane taking up to 20 s and stalls of 8 s, no link ends (`StarvationTest`). Nor did any in the first seconds of a storm of 33 real replicas on four cores. |
+| A stalled train | Loses its link, but goes back to the same depot. |
+| A stalled depot | After 10 s of silence it loses all its trains at once, as it must. Four such stalls would explain the rest, and 1% of the replicas did take over 10 s to answer a write. |
+| A stalled rig | With 27 replicas and the rig on one core, every link fell silent in the same seconds, twice, though the replicas at both ends were running. The proxies had stopped. Some trains then came back at another depot. |
+
+So it was most likely real silence, from depots or proxies that got no core for 10 s. We changed nothing, because moving was a symptom and
+added no load: the trains that moved took 192.9 MB at the median against 194.9, and 950 duplicates each against 1,220.
 
 ## The collector decides how many replicas fit
 
