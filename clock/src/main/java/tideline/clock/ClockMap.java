@@ -2,6 +2,7 @@ package tideline.clock;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -73,7 +74,7 @@ public final class ClockMap {
     /** The writes that both hold. The lineage must know this map's clocks. */
     public ClockMap meet(Coverage other) {
         List<Tag> shared = new ArrayList<>();
-        other.walkBack(this, (_, _, _) -> {}, shared::add);
+        other.walkBack(this, (_, _, _) -> {}, (clock, tick) -> shared.add(new Tag(clock, tick)));
         return new Coverage(other.lineage(), of(shared)).headsAmong(shared);
     }
 
@@ -194,16 +195,20 @@ public final class ClockMap {
     }
 
     private ClockMap keep(IntPredicate index) {
-        long[] keptClocks = new long[size()];
-        long[] keptTicks = new long[size()];
-        int kept = 0;
+        BitSet kept = new BitSet(size());
         for (int i = 0; i < size(); i++) {
-            if (index.test(i)) {
-                keptClocks[kept] = clocks[i];
-                keptTicks[kept++] = ticks[i];
-            }
+            kept.set(i, index.test(i));
         }
-        return kept == size() ? this : new ClockMap(Arrays.copyOf(keptClocks, kept), Arrays.copyOf(keptTicks, kept));
+        if (kept.cardinality() == size()) {
+            return this;
+        }
+        long[] keptClocks = new long[kept.cardinality()];
+        long[] keptTicks = new long[keptClocks.length];
+        for (int to = 0, from = kept.nextSetBit(0); from >= 0; to++, from = kept.nextSetBit(from + 1)) {
+            keptClocks[to] = clocks[from];
+            keptTicks[to] = ticks[from];
+        }
+        return new ClockMap(keptClocks, keptTicks);
     }
 
     /** The entries of both, whether or not they are all still heads. */
@@ -211,9 +216,16 @@ public final class ClockMap {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
         }
-        List<Tag> entries = new ArrayList<>(heads());
-        entries.addAll(other.heads());
-        return of(entries);
+        long[] allClocks = new long[size() + other.size()];
+        long[] allTicks = new long[allClocks.length];
+        int count = 0;
+        for (int mine = 0, theirs = 0; mine < size() || theirs < other.size(); count++) {
+            int order =
+                    mine == size() ? 1 : theirs == other.size() ? -1 : Long.compare(clocks[mine], other.clocks[theirs]);
+            allClocks[count] = order <= 0 ? clocks[mine] : other.clocks[theirs];
+            allTicks[count] = Math.max(order <= 0 ? ticks[mine++] : 0, order >= 0 ? other.ticks[theirs++] : 0);
+        }
+        return new ClockMap(Arrays.copyOf(allClocks, count), Arrays.copyOf(allTicks, count));
     }
 
     /** A clock held beyond the tick that its successor names has forked, and stays a head. */

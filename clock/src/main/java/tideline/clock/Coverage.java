@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +27,9 @@ public final class Coverage {
     /** How far each clock's successors account for it. */
     private final LongTable inherited;
 
-    /** Held clocks not yet filed under their writer: new ones, then those that the lineage did not know. */
+    /** Held clocks not yet filed under their writer: those it began with, new ones, and those of unknown writers. */
+    private ClockMap unfiledMap = ClockMap.EMPTY;
+
     private final List<Long> unfiled = new ArrayList<>();
 
     private final List<Long> unknown = new ArrayList<>();
@@ -39,7 +40,10 @@ public final class Coverage {
 
     public Coverage(Lineage lineage, ClockMap map) {
         this(lineage, new LongTable(map.size()), new LongTable(0));
-        add(map);
+        unfiledMap = map;
+        for (int i = 0; i < map.size(); i++) {
+            ticks.raise(map.clock(i), map.tick(i));
+        }
     }
 
     private Coverage(Lineage lineage, LongTable ticks, LongTable inherited) {
@@ -51,6 +55,7 @@ public final class Coverage {
     /** An independent copy, which may be handed to another thread. */
     public Coverage copy() {
         Coverage copy = new Coverage(lineage, ticks.copy(), inherited.copy());
+        copy.unfiledMap = unfiledMap;
         copy.unfiled.addAll(unfiled);
         copy.unfiled.addAll(unknown);
         unfollowed.values().forEach(copy.unfiled::addAll);
@@ -122,7 +127,7 @@ public final class Coverage {
     /** How many of a map's writes are not held. For a clock that the lineage lacks, only its own ticks count. */
     public long countMissing(ClockMap map) {
         long[] count = {0};
-        walkBack(map, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, _ -> {});
+        walkBack(map, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, (_, _) -> {});
         return count[0];
     }
 
@@ -136,7 +141,7 @@ public final class Coverage {
                         missing.add(clock);
                     }
                 },
-                _ -> {});
+                (_, _) -> {});
         return missing.stream()
                 .sorted(Comparator.comparingInt(lineage::ordinalOf))
                 .map(lineage::require)
@@ -160,25 +165,37 @@ public final class Coverage {
         void accept(long clock, long heldTick, long lastTick);
     }
 
+    interface Edge {
+        /** The clock is held up to and including this tick, and so are all its ancestors. */
+        void accept(long clock, long heldTick);
+    }
+
     /** Walks from a map's heads towards their ancestors, and stops at each {@code edge} of what is held. */
-    void walkBack(ClockMap map, Gap gap, Consumer<Tag> edge) {
-        LongTable visited = new LongTable(map.size());
-        List<Tag> pending = new ArrayList<>(map.heads());
-        while (!pending.isEmpty()) {
-            Tag last = pending.removeLast();
-            long held =
-                    ticks.get(last.clock()) >= last.tick() ? last.tick() : Math.min(last.tick(), tickOf(last.clock()));
-            // Two branches of a fork can name one ancestor, at different ticks.
-            long from = Math.max(held, visited.raise(last.clock(), last.tick()));
-            if (from < last.tick()) {
-                gap.accept(last.clock(), from, last.tick());
-            }
-            if (held > 0) {
-                edge.accept(new Tag(last.clock(), held));
-            } else if (from == 0 && lineage.find(last.clock()) instanceof Clock clock) {
-                pending.addAll(clock.parents());
-            }
+    void walkBack(ClockMap map, Gap gap, Edge edge) {
+        List<Tag> ancestors = new ArrayList<>();
+        for (int i = 0; i < map.size(); i++) {
+            ancestors.addAll(visit(map.clock(i), map.tick(i), 0, gap, edge));
         }
+        LongTable visited = new LongTable(ancestors.size());
+        while (!ancestors.isEmpty()) {
+            Tag last = ancestors.removeLast();
+            // Two branches of a fork can name one ancestor, at different ticks, and it may be a head besides.
+            long visitedTick = Math.max(map.headTick(last.clock()), visited.raise(last.clock(), last.tick()));
+            ancestors.addAll(visit(last.clock(), last.tick(), visitedTick, gap, edge));
+        }
+    }
+
+    /** One step of {@link #walkBack}. Returns the parents that it must go on to. */
+    private List<Tag> visit(long clock, long lastTick, long visitedTick, Gap gap, Edge edge) {
+        long held = ticks.get(clock) >= lastTick ? lastTick : Math.min(lastTick, tickOf(clock));
+        long from = Math.max(held, visitedTick);
+        if (from < lastTick) {
+            gap.accept(clock, from, lastTick);
+        }
+        if (held > 0) {
+            edge.accept(clock, held);
+        }
+        return from == 0 && lineage.find(clock) instanceof Clock known ? known.parents() : List.of();
     }
 
     private void add(long clock, long tick) {
@@ -209,6 +226,10 @@ public final class Coverage {
     }
 
     private void fileByWriter() {
+        for (int i = 0; i < unfiledMap.size(); i++) {
+            unfiled.add(unfiledMap.clock(i));
+        }
+        unfiledMap = ClockMap.EMPTY;
         if (!unknown.isEmpty() && lineage.size() != lineageSizeWhenFiled) {
             unfiled.addAll(unknown);
             unknown.clear();

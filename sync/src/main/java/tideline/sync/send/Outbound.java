@@ -2,6 +2,7 @@ package tideline.sync.send;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
@@ -197,9 +198,9 @@ public final class Outbound {
 
     /** The peer's unknown heads that might descend from writes which it seems to lack. */
     private List<Tag> doubtfulHeads(Request request, Coverage held, ClockMap newest) {
-        List<String> writersMissing = newest.heads().stream()
-                .filter(head -> !held.covers(head))
-                .map(head -> context.lineage().require(head.clock()).writer())
+        List<String> writersMissing = IntStream.range(0, newest.size())
+                .filter(i -> !held.covers(newest.clock(i), newest.tick(i)))
+                .mapToObj(i -> context.lineage().require(newest.clock(i)).writer())
                 .distinct()
                 .limit(2)
                 .toList();
