@@ -30,6 +30,7 @@ final class Site implements AutoCloseable {
     private final Expected expected;
     private final List<ReplicaProcess> replicas = new ArrayList<>();
     private final List<LinkProxy> links = new ArrayList<>();
+    private boolean settled;
     private final Map<String, Path> crowd = new HashMap<>();
 
     Site(SiteOptions options) throws IOException, GeneralSecurityException {
@@ -120,8 +121,12 @@ final class Site implements AutoCloseable {
         train.replica().wipe();
     }
 
-    /** Waits until the replicas have finished any compaction that their preparation left, which is not under test. */
+    /** Waits until the replicas have finished any compaction that their preparation left, which is not under test. What they start later is part of their life, and is not waited for. */
     void awaitIdle() throws IOException, InterruptedException {
+        if (settled) {
+            return;
+        }
+        settled = true;
         Parallel.forEach(replicas.stream().filter(ReplicaProcess::isRunning).toList(), replica -> {
             Meter meter;
             do {
