@@ -27,9 +27,9 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
         return Math.clamp(backlogBytes / (20 * MIB), 1, Math.max(1, Workers.CORES * 3 / 4));
     }
 
-    /** Every core, since a replica that needs a snapshot has nothing better to do. */
+    /** Every core, since a replica that needs a snapshot has nothing better to do, and one more to wait for the disk. */
     int installThreads() {
-        return Math.clamp(backlogBytes / (20 * MIB), 1, Workers.CORES);
+        return Math.clamp(backlogBytes / (20 * MIB), 1, Workers.CORES + 1);
     }
 
     /** Small enough that one batch cannot take the runs to where local writes would wait. */

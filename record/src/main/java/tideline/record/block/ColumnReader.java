@@ -3,7 +3,7 @@ package tideline.record.block;
 import tideline.clock.ByteReader;
 import tideline.clock.MalformedException;
 
-/** Reads what a {@link ColumnWriter} wrote, by the same calls in the same order, and trusts none of it. */
+/** Opens the columns that a {@link ColumnWriter} wrote, by the same calls in the same order, and trusts none of it. */
 public final class ColumnReader implements AutoCloseable {
     /** The longest column. */
     public static final int MAX_ROWS = 1 << 20;
@@ -43,52 +43,28 @@ public final class ColumnReader implements AutoCloseable {
         texts.origins = new Origins(writers, writerOfRow, millisOfRow, 0);
     }
 
-    public long[] numbers(int count) {
-        Numbers numbers = unpacker.numbers(checked(count));
-        long[] values = new long[count];
-        for (int i = 0; i < count; i++) {
-            values[i] = numbers.next();
-        }
-        return values;
+    public Numbers numbers(int count) {
+        return unpacker.numbers(checked(count));
     }
 
-    /** Numbers from 0 up to but not including a bound. */
-    public int[] below(int bound, int count) {
-        return unpacker.numbers(checked(count)).allBelow(bound);
-    }
-
-    public long[] series(int[] rows) {
-        Series series = new Series(checked(rows.length), texts.origins, unpacker);
-        long[] values = new long[rows.length];
-        for (int i = 0; i < rows.length; i++) {
-            values[i] = series.next(rows[i]);
-        }
-        return values;
-    }
-
-    public long[] texts(int[] rows) {
-        return read(rows, Content.BYTES);
+    public TextColumn texts(int count) {
+        return texts.open(checked(count), Content.BYTES);
     }
 
     /** As {@link #texts}, and proves that each is empty or one line of JSON. */
-    public long[] values(int[] rows) {
-        return read(rows, Content.JSON);
+    public TextColumn values(int count) {
+        return texts.open(checked(count), Content.JSON);
     }
 
+    /** Gives up every slice so far, so that the next are made in memory that is still in the cache. */
+    public void forgetTexts() {
+        texts.rewind();
+    }
+
+    /** Columns that are open can still be read. */
     @Override
     public void close() {
         unpacker.close();
-    }
-
-    private long[] read(int[] rows, Content content) {
-        TextColumn column = texts.open(checked(rows.length), content);
-        long[] slices = new long[rows.length];
-        for (int i = 0; i < rows.length; i++) {
-            int start = texts.end();
-            column.append(rows[i]);
-            slices[i] = texts.sliceFrom(start);
-        }
-        return slices;
     }
 
     private static int checked(int count) {

@@ -20,9 +20,9 @@ public final class ColumnWriter {
 
     /** The packed form of whatever {@code columns} writes, for a {@link ColumnReader}. */
     public static byte[] pack(byte[] text, Consumer<ColumnWriter> columns) {
-        ByteWriter body = new ByteWriter(text.length / 8);
+        ByteWriter body = new ByteWriter();
         try (Packer bodyPacker = new Packer(body);
-                Packer packer = new Packer(new ByteWriter(text.length / 4))) {
+                Packer packer = new Packer(new ByteWriter())) {
             ColumnWriter writer = new ColumnWriter(text, bodyPacker);
             columns.accept(writer);
             packer.out.varLong(writer.literals.size()).varLong(writer.textBytes);
@@ -41,7 +41,7 @@ public final class ColumnWriter {
         return packer.out;
     }
 
-    /** Says who made each row and when, which later series and texts use as clues. */
+    /** Says who made each row and when, which later texts use as clues. */
     public void origins(int writers, int[] writerOfRow, long[] millisOfRow) {
         texts.origins = new Origins(writers, writerOfRow, millisOfRow, 0);
     }
@@ -50,14 +50,9 @@ public final class ColumnWriter {
         packer.numbers(values);
     }
 
-    /** @param rows the row that each number comes from */
-    public void series(long[] values, int[] rows) {
-        Series.write(values, rows, texts.origins, packer);
-    }
-
-    /** @param rows the row that each slice comes from */
-    public void texts(long[] slices, int[] rows) {
+    /** One slice for each row. */
+    public void texts(long[] slices) {
         textBytes += Slices.totalLength(slices);
-        texts.write(slices, rows);
+        texts.write(slices, Origins.allRows(slices.length));
     }
 }

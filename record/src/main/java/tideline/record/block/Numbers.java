@@ -8,7 +8,7 @@ import tideline.clock.MalformedException;
  * Reads one column of a {@link Packer}'s numbers from front to back. It unpacks a few at a time from where they lie,
  * which keeps its loops tight and its memory in the nearest cache.
  */
-final class Numbers {
+public final class Numbers {
     private static final int AT_A_TIME = 128;
 
     /** One load is sure to hold this many bits, wherever in a byte they start. */
@@ -49,7 +49,7 @@ final class Numbers {
         this.nextReady = ready.length;
     }
 
-    long next() {
+    public long next() {
         if (nextReady == ready.length) {
             unpackMore();
         }
@@ -57,7 +57,7 @@ final class Numbers {
     }
 
     /** The next, which must be from 0 up to but not including a bound. */
-    int below(int bound) {
+    public int below(int bound) {
         return below(bound, next());
     }
 
@@ -66,7 +66,7 @@ final class Numbers {
         return (int) number;
     }
 
-    int[] allBelow(int bound) {
+    public int[] allBelow(int bound) {
         int[] all = new int[count];
         for (int i = 0; i < count; i++) {
             all[i] = below(bound);

@@ -7,11 +7,18 @@ package tideline.record.block;
  * <p>A column makes nothing that its {@link Content} does not allow. As far as it can, it proves this once from the
  * parts that its values are made of, instead of reading each value back.
  */
-abstract class TextColumn {
+public abstract class TextColumn {
     final TextReader out;
 
     TextColumn(TextReader out) {
         this.out = out;
+    }
+
+    /** The next value, which is that row's, as a slice of the reader's text. */
+    public final long next(int row) {
+        int start = out.end();
+        append(row);
+        return out.sliceFrom(start);
     }
 
     /** Adds the column's next value, which is that row's, to the end of the reader's text. */

@@ -66,6 +66,10 @@ final class TextReader {
         return end;
     }
 
+    void rewind() {
+        end = 0;
+    }
+
     long sliceFrom(int start) {
         return Slices.of(start, end - start);
     }

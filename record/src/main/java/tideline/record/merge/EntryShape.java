@@ -32,6 +32,10 @@ record EntryShape(int kind, Slice names) {
         return kind == otherKind && Arrays.equals(names.bytes(), names.from(), names.to(), bytes, namesFrom, namesTo);
     }
 
+    int valueCount() {
+        return isRemoval() ? 0 : names.parts().size();
+    }
+
     boolean isRemoval() {
         return kind == Removal.KIND;
     }

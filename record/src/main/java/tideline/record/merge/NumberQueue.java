@@ -1,15 +1,17 @@
 package tideline.record.merge;
 
-import tideline.clock.MalformedException;
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 import tideline.record.block.ColumnReader;
 import tideline.record.block.ColumnWriter;
 import tideline.record.block.Longs;
+import tideline.record.block.Numbers;
 
 /** A column that carries its own length: numbers are put in at one end of a link, and taken out at the other. */
 final class NumberQueue {
     private final Longs put = new Longs(0);
-    private long[] arrived = {};
-    private int taken;
+    private @Nullable Numbers arrived;
 
     void put(long number) {
         put.add(number);
@@ -17,24 +19,18 @@ final class NumberQueue {
 
     void writeTo(ColumnWriter out) {
         out.plain().varLong(put.size());
-        if (put.size() > 0) {
-            out.numbers(put.toArray());
-        }
+        out.numbers(put.toArray());
     }
 
     void readFrom(ColumnReader in, int maxCount) {
-        int count = (int) in.plain().upTo(maxCount);
-        arrived = count > 0 ? in.numbers(count) : arrived;
+        arrived = in.numbers((int) in.plain().upTo(maxCount));
     }
 
     long take() {
-        MalformedException.unless(taken < arrived.length, "a column is too short");
-        return arrived[taken++];
+        return requireNonNull(arrived).next();
     }
 
     int takeBelow(int bound) {
-        long number = take();
-        MalformedException.unless(number >= 0 && number < bound, "number out of range");
-        return (int) number;
+        return requireNonNull(arrived).below(bound);
     }
 }

@@ -1,64 +1,63 @@
 package tideline.record.merge;
 
-import java.util.Comparator;
+import java.util.Arrays;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
-import tideline.clock.ClockMap;
 import tideline.clock.LongTable;
-import tideline.clock.Tag;
 import tideline.record.block.Longs;
 
-/**
- * Gives each clock of a page a small number. The heads of the snapshot's map come first, busiest first. Both ends have
- * those already, so a page lists only the others.
- */
+/** Gives each clock of a page a small number: first the {@link Heads}, and then the others, which the page lists. */
 final class PageClocks {
-    private final long[] headTicks;
-    private final Longs ids;
-    private final LongTable numbersFromOne;
+    private final Heads heads;
+    private final Longs others = new Longs(0);
+    private final LongTable otherNumbersFromOne = new LongTable(0);
 
-    PageClocks(ClockMap map) {
-        headTicks = new long[map.size()];
-        ids = new Longs(map.size());
-        numbersFromOne = new LongTable(map.size());
-        map.heads().stream()
-                .sorted(Comparator.comparingLong(Tag::tick).reversed())
-                .forEach(head -> headTicks[numberOf(head.clock())] = head.tick());
+    PageClocks(Heads heads) {
+        this.heads = heads;
     }
 
-    static PageClocks readFrom(ByteReader in, ClockMap map) {
-        PageClocks clocks = new PageClocks(map);
-        in.list(ByteReader::fixedLong).forEach(clocks::numberOf);
+    static PageClocks readFrom(ByteReader in, Heads heads) {
+        PageClocks clocks = new PageClocks(heads);
+        in.list(ByteReader::fixedLong).forEach(clocks.others::add);
         return clocks;
     }
 
     void writeTo(ByteWriter out) {
-        out.varLong(size() - headTicks.length);
-        for (int number = headTicks.length; number < size(); number++) {
-            out.fixedLong(id(number));
-        }
+        out.varLong(others.size());
+        Arrays.stream(others.toArray()).forEach(out::fixedLong);
     }
 
     int size() {
-        return ids.size();
+        return heads.clocks.length + others.size();
     }
 
     int numberOf(long id) {
-        long known = numbersFromOne.get(id);
-        if (known > 0) {
-            return (int) known - 1;
+        int head = heads.numberOf(id);
+        if (head >= 0) {
+            return head;
         }
-        ids.add(id);
-        numbersFromOne.raise(id, size());
-        return size() - 1;
+        if (otherNumbersFromOne.get(id) == 0) {
+            others.add(id);
+            otherNumbersFromOne.raise(id, size());
+        }
+        return (int) otherNumbersFromOne.get(id) - 1;
     }
 
     long id(int number) {
-        return ids.get(number);
+        return isHead(number) ? heads.clocks[number] : others.get(number - heads.clocks.length);
+    }
+
+    /** Whether the map itself says that this write is held, with no need of the lineage. */
+    boolean isBelowHead(int number, long tick) {
+        return isHead(number) && tick <= heads.ticks[number];
     }
 
     /** Counts a head's ticks back from its last, since a trimmed snapshot has only the late ones. Its own inverse. */
     long mirror(int number, long tick) {
-        return number < headTicks.length ? headTicks[number] - tick : tick;
+        return isHead(number) ? heads.ticks[number] - tick : tick;
+    }
+
+    private boolean isHead(int number) {
+        return number < heads.clocks.length;
     }
 }

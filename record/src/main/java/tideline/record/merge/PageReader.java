@@ -3,33 +3,29 @@ package tideline.record.merge;
 import java.util.Arrays;
 import java.util.List;
 import tideline.clock.ByteWriter;
-import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.record.block.Block;
 import tideline.record.block.ColumnReader;
+import tideline.record.block.TextColumn;
 
 /**
  * Gives back, one at a time, the rows that a {@link PageWriter} packed. It trusts nothing, and proves that every entry
  * that it gives could have come from a legal write. The keys are left unchecked.
  */
 public final class PageReader {
-    private record Group(EntryShape shape, List<Slice> names, ValueColumns values) {
-        static Group of(EntryShape shape) {
-            return new Group(shape, shape.names().parts(), new ValueColumns(shape));
-        }
-    }
+    private record Group(EntryShape shape, List<Slice> names, ValueReader values) {}
 
-    private final byte[] text;
+    private final Coverage claimed;
+    private final long highestStamp;
+    private final ColumnReader in;
     private final PageClocks clocks;
-    private final long[] keys;
+    private final TextColumn keys;
     private final int[] entryCounts;
-    private final Group[] groups;
     private final int[] groupNumbers;
-
-    /** For each entry: its tag, and then a version's stamp or a removal's remover. */
-    private final long[] heads;
-
+    private final Group[] groups;
+    private final Mentions mentions = new Mentions();
+    private final TagColumns[] tags;
     private int row;
     private int entry;
     private long sizeBytes;
@@ -38,104 +34,101 @@ public final class PageReader {
      * @param claimed the writes of the snapshot's map, which the entries are said to come from
      * @param highestStamp claimed for those writes
      */
-    public PageReader(byte[] packed, ClockMap map, Coverage claimed, long highestStamp) {
-        try (ColumnReader in = new ColumnReader(packed)) {
-            text = in.text();
-            clocks = PageClocks.readFrom(in.plain(), map);
+    public PageReader(byte[] packed, Heads heads, Coverage claimed, long highestStamp) {
+        this.claimed = claimed;
+        this.highestStamp = highestStamp;
+        in = new ColumnReader(packed);
+        try (in) {
+            clocks = PageClocks.readFrom(in.plain(), heads);
             int rows = (int) in.plain().upTo(ColumnReader.MAX_ROWS);
-            in.origins(1, new int[rows], new long[rows]);
-            keys = in.texts(ValueColumns.upTo(rows));
-            entryCounts = in.below(ColumnReader.MAX_ROWS, rows);
+            in.origins(1, new int[rows], new long[0]);
+            keys = in.texts(rows);
+            entryCounts = in.numbers(rows).allBelow(ColumnReader.MAX_ROWS);
             long entries = Arrays.stream(entryCounts).asLongStream().sum();
-            MalformedException.unless(entries <= ColumnReader.MAX_ROWS / 2, "a page has too many entries");
-            groups = in.plain().list(EntryShape::readFrom).stream()
-                    .map(Group::of)
-                    .toArray(Group[]::new);
-            groupNumbers = in.below(groups.length, (int) entries);
-            heads = new long[4 * groupNumbers.length];
-            readHeads(in, claimed, highestStamp);
-            Arrays.stream(groups).forEach(group -> group.values().readFrom(in, clocks.size()));
+            MalformedException.unless(entries <= ColumnReader.MAX_ROWS, "a page has too many entries");
+            List<EntryShape> shapes = in.plain().list(EntryShape::readFrom);
+            groupNumbers = in.numbers((int) entries).allBelow(shapes.size());
+            tags = TagColumns.forEachPart(clocks, mentions);
+            Arrays.stream(tags).forEach(part -> part.readFrom(in, groupNumbers.length));
+            groups = openGroups(shapes);
             in.plain().expectEnd();
         }
     }
 
     public boolean hasNext() {
-        return row < keys.length;
+        return row < entryCounts.length;
     }
 
     /** Appends the next row's key and then its entries, and returns the size of the key. */
     public int next(ByteWriter out) {
-        int keySize = ColumnReader.length(keys[row]);
-        out.raw(text, ColumnReader.offset(keys[row]), keySize);
+        in.forgetTexts();
+        mentions.startRow();
+        long key = keys.next(row);
+        out.raw(in.text(), ColumnReader.offset(key), ColumnReader.length(key));
         for (int end = entry + entryCounts[row++]; entry < end; entry++) {
             Group group = groups[groupNumbers[entry]];
             if (group.shape().isRemoval()) {
-                appendRemovals(group, 4 * entry, out);
+                appendRemovals(group.names(), out);
             } else {
-                appendVersion(group, 4 * entry, out);
+                appendVersion(group.shape(), group.values(), out);
             }
         }
-        return keySize;
+        return ColumnReader.length(key);
     }
 
-    private void readHeads(ColumnReader in, Coverage claimed, long highestStamp) {
-        Mentions mentions = new Mentions();
-        TagColumns[] tags = TagColumns.forEachPart(clocks, mentions);
-        Arrays.stream(tags).forEach(part -> part.readFrom(in, groupNumbers.length));
-        int at = 0;
-        for (int count : entryCounts) {
-            mentions.startRow();
-            for (int end = at + count; at < end; at++) {
-                Group group = groups[groupNumbers[at]];
-                TagColumns own = tags[group.shape().kind()];
-                TagColumns brought = group.shape().isRemoval() ? tags[TagColumns.REMOVERS] : own;
-                readHead(group, own, brought, 4 * at);
-                // What a removal reaches need not be claimed, since no block is asked that either.
-                MalformedException.unless(
-                        brought.tick > 0 && claimed.covers(clocks.id(brought.clock), brought.tick),
-                        "an entry is beyond the snapshot's map");
-                MalformedException.unless(own.stamp >= 0 && own.stamp <= highestStamp, "illegal stamp");
-            }
+    private Group[] openGroups(List<EntryShape> shapes) {
+        int[] sizes = new int[shapes.size()];
+        Arrays.stream(groupNumbers).forEach(number -> sizes[number]++);
+        Group[] opened = new Group[sizes.length];
+        for (int number = 0; number < sizes.length; number++) {
+            EntryShape shape = shapes.get(number);
+            List<Slice> names = shape.names().parts();
+            long removalsSize = shape.isRemoval() ? (long) Removal.LEAST_BYTES * names.size() : 0;
+            MalformedException.unless(sizes[number] > 0, "a shape is not used");
+            count(sizes[number] * (shape.names().size() + removalsSize));
+            int versions = shape.isRemoval() ? 0 : sizes[number];
+            opened[number] = new Group(shape, names, new ValueReader(in, shape.valueCount(), versions, clocks.size()));
         }
+        return opened;
     }
 
-    private void readHead(Group group, TagColumns own, TagColumns removers, int head) {
-        count(group.shape().names().size());
-        if (group.shape().isRemoval()) {
-            own.take();
-            removers.take();
-            heads[head + 2] = clocks.id(removers.clock);
-            heads[head + 3] = removers.tick;
-            count((long) Removal.LEAST_BYTES * group.names().size());
-        } else {
-            own.takeStamped();
-            heads[head + 2] = own.stamp;
-            group.values().addOrigin(own.clock, own.stamp);
-        }
-        heads[head] = clocks.id(own.clock);
-        heads[head + 1] = own.tick;
-    }
-
-    private void appendVersion(Group group, int head, ByteWriter out) {
-        Slice names = group.shape().names();
-        long valuesSize = group.values().nextSize();
+    private void appendVersion(EntryShape shape, ValueReader values, ByteWriter out) {
+        TagColumns own = tags[shape.kind()];
+        own.takeStamped();
+        MalformedException.unless(own.stamp >= 0 && own.stamp <= highestStamp, "illegal stamp");
+        int valuesSize = values.next(own.clock, own.stamp);
         count(valuesSize);
         Version.writeHead(
-                group.shape().kind(),
-                heads[head + 2],
-                heads[head],
-                heads[head + 1],
-                names.size(),
-                (int) valuesSize,
+                shape.kind(),
+                own.stamp,
+                claimedClock(own),
+                own.tick,
+                shape.names().size(),
+                valuesSize,
                 out);
-        names.writeTo(out);
-        group.values().take(text, out);
+        shape.names().writeTo(out);
+        values.writeTo(out);
     }
 
-    private void appendRemovals(Group group, int head, ByteWriter out) {
-        for (Slice field : group.names()) {
-            new Removal(heads[head], heads[head + 1], heads[head + 2], heads[head + 3], field).writeTo(out);
+    /** What a removal reaches need not be claimed, since no block is asked that either. */
+    private void appendRemovals(List<Slice> fields, ByteWriter out) {
+        TagColumns reached = tags[Removal.KIND];
+        TagColumns remover = tags[TagColumns.REMOVERS];
+        reached.take();
+        remover.take();
+        for (Slice field : fields) {
+            new Removal(clocks.id(reached.clock), reached.tick, claimedClock(remover), remover.tick, field)
+                    .writeTo(out);
         }
+    }
+
+    /** The id of the clock that was last taken, provided that the snapshot claims that write. */
+    private long claimedClock(TagColumns taken) {
+        long id = clocks.id(taken.clock);
+        MalformedException.unless(
+                taken.tick > 0 && (clocks.isBelowHead(taken.clock, taken.tick) || claimed.covers(id, taken.tick)),
+                "an entry is beyond the snapshot's map");
+        return id;
     }
 
     /** Columns can repeat a thing a million times in a few bytes. */

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
-import tideline.clock.ClockMap;
 import tideline.record.block.ColumnWriter;
 import tideline.record.block.Longs;
 
@@ -15,6 +14,9 @@ import tideline.record.block.Longs;
  * {@link ValueColumns} of each shape.
  */
 public final class PageWriter {
+    /** The least that a row or a column counts for, so that a page of many small ones still takes little memory. */
+    private static final int LEAST_BYTES = 128;
+
     private record Group(int number, EntryShape shape, ValueColumns values) {}
 
     private final ByteWriter text;
@@ -30,15 +32,12 @@ public final class PageWriter {
     private final @Nullable Group[] lastGroups = new Group[128];
 
     private final ByteWriter fields = new ByteWriter();
-    private int sizeBytes;
+    private long sizeBytes;
 
-    /**
-     * @param map the snapshot's
-     * @param text a buffer to overwrite, which is free again once the page is packed
-     */
-    public PageWriter(ClockMap map, ByteWriter text) {
+    /** @param text a buffer to overwrite, which is free again once the page is packed */
+    public PageWriter(Heads heads, ByteWriter text) {
         this.text = text;
-        this.clocks = new PageClocks(map);
+        this.clocks = new PageClocks(heads);
         this.tags = TagColumns.forEachPart(clocks, mentions);
         text.clear();
     }
@@ -53,11 +52,11 @@ public final class PageWriter {
             more = entry.isRemoval() ? addRemovals(entry) : addVersion(entry);
         }
         entryCounts.add(count);
-        sizeBytes += keySize + stateSize;
+        sizeBytes += Math.max(keySize + stateSize, LEAST_BYTES);
     }
 
-    /** Of all that was added. */
-    public int sizeBytes() {
+    /** Roughly, of all that was added. */
+    public long sizeBytes() {
         return sizeBytes;
     }
 
@@ -67,8 +66,8 @@ public final class PageWriter {
             clocks.writeTo(out.plain());
             int rows = keys.size();
             out.plain().varLong(rows);
-            out.origins(1, new int[rows], new long[rows]);
-            out.texts(keys.toArray(), ValueColumns.upTo(rows));
+            out.origins(1, new int[rows], new long[0]);
+            out.texts(keys.toArray());
             out.numbers(entryCounts.toArray());
             out.plain().list(groups.keySet(), EntryShape::writeTo);
             out.numbers(shapeNumbers.toArray());
@@ -112,14 +111,17 @@ public final class PageWriter {
         return more;
     }
 
+    private Group newGroup(EntryShape shape) {
+        sizeBytes += (long) LEAST_BYTES * shape.valueCount();
+        return new Group(groups.size(), shape, new ValueColumns(shape));
+    }
+
     private ValueColumns addShape(int kind, byte[] bytes, int namesFrom, int namesTo) {
         int slot = (4 * (namesTo - namesFrom) + kind) % lastGroups.length;
         Group group = lastGroups[slot];
         if (group == null || !group.shape().is(kind, bytes, namesFrom, namesTo)) {
             byte[] names = Arrays.copyOfRange(bytes, namesFrom, namesTo);
-            group = groups.computeIfAbsent(
-                    new EntryShape(kind, new Slice(names, 0, names.length)),
-                    shape -> new Group(groups.size(), shape, new ValueColumns(shape)));
+            group = groups.computeIfAbsent(new EntryShape(kind, new Slice(names, 0, names.length)), this::newGroup);
             lastGroups[slot] = group;
         }
         shapeNumbers.add(group.number());

@@ -120,14 +120,15 @@ class TextColumnTest {
                         values.get(row).length()));
         return ColumnWriter.pack(text, writer -> {
             writer.origins(1, new int[slices.length], new long[slices.length]);
-            writer.texts(slices, Origins.allRows(slices.length));
+            writer.texts(slices);
         });
     }
 
-    private static List<String> unpack(byte[] packed, int count, BiFunction<ColumnReader, int[], long[]> read) {
+    private static List<String> unpack(byte[] packed, int count, BiFunction<ColumnReader, Integer, TextColumn> read) {
         try (ColumnReader reader = new ColumnReader(packed)) {
             reader.origins(1, new int[count], new long[count]);
-            return Arrays.stream(read.apply(reader, Origins.allRows(count)))
+            return IntStream.range(0, count)
+                    .mapToLong(read.apply(reader, count)::next)
                     .mapToObj(
                             slice -> new String(reader.text(), Slices.offset(slice), Slices.length(slice), ISO_8859_1))
                     .toList();

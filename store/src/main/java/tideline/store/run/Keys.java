@@ -3,7 +3,6 @@ package tideline.store.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import tideline.record.Key;
-import tideline.record.block.Syntax;
 
 /** A row's key is the collection, a zero byte and the id, so that byte order is order of collection and then id. */
 public final class Keys {
@@ -31,24 +30,17 @@ public final class Keys {
         return of(key.collection(), key.id() + '\0');
     }
 
-    /** Whether a client could have named this record. */
-    public static boolean isLegal(byte[] bytes, int from, int to) {
+    /** Where the id starts, after the collection and the zero. Beyond the key if there is no zero. */
+    public static int idFrom(byte[] bytes, int from, int to) {
         int zero = from;
         while (zero < to && bytes[zero] != 0) {
             zero++;
         }
-        int idSize = to - zero - 1;
-        return idSize > 0
-                && idSize <= Key.MAX_ID_BYTES
-                && Syntax.isUtf8(bytes, zero + 1, idSize)
-                && Key.isCollection(new String(bytes, from, zero - from, UTF_8));
+        return zero + 1;
     }
 
     public static Key parse(byte[] bytes, int from, int to) {
-        int zero = from;
-        while (bytes[zero] != 0) {
-            zero++;
-        }
-        return new Key(new String(bytes, from, zero - from, UTF_8), new String(bytes, zero + 1, to - zero - 1, UTF_8));
+        int id = idFrom(bytes, from, to);
+        return new Key(new String(bytes, from, id - 1 - from, UTF_8), new String(bytes, id, to - id, UTF_8));
     }
 }

@@ -13,6 +13,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
+import tideline.record.merge.Heads;
 import tideline.store.SnapshotReader;
 import tideline.store.run.KeyRange;
 import tideline.store.snapshot.Chunk.Kind;
@@ -50,8 +51,9 @@ public final class ChunkMaker implements SnapshotReader {
         this.threads = threads;
         this.workers = new Workers("snapshot", threads);
         this.source = source;
+        Heads heads = new Heads(source.applied());
         Coverage unchanging = base.copy();
-        this.pagers = ThreadLocal.withInitial(() -> new Pager(new Horizon(unchanging.copy()), map(), pageBytes));
+        this.pagers = ThreadLocal.withInitial(() -> new Pager(new Horizon(unchanging.copy()), heads, pageBytes));
         this.ranges = source.ranges().iterator();
         ByteWriter start = new ByteWriter().fixedLong(source.highestStamp());
         source.applied().writeTo(start);

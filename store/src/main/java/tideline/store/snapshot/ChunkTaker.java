@@ -17,6 +17,7 @@ import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.block.Block;
+import tideline.record.merge.Heads;
 import tideline.record.merge.PageReader;
 import tideline.store.SnapshotInstaller;
 import tideline.store.rocks.Staging;
@@ -28,6 +29,7 @@ public final class ChunkTaker implements SnapshotInstaller {
     private static final int FILE_PAYLOAD_BYTES = 4 << 20;
 
     private final ClockMap map;
+    private final Heads heads;
     private final Lineage lineage;
     private final Staging staging;
     private final LongConsumer install;
@@ -55,6 +57,7 @@ public final class ChunkTaker implements SnapshotInstaller {
         this.threads = threads;
         this.workers = new Workers("install", threads);
         this.map = map;
+        this.heads = new Heads(map);
         this.lineage = lineage;
         this.staging = staging;
         this.install = install;
@@ -137,7 +140,7 @@ public final class ChunkTaker implements SnapshotInstaller {
     private Job startJob(List<byte[]> packed) {
         Coverage claimed = new Coverage(lineage, map);
         Iterator<PageReader> unpacked = packed.stream()
-                .map(page -> new PageReader(page, map, claimed, highestStamp))
+                .map(page -> new PageReader(page, heads, claimed, highestStamp))
                 .iterator();
         return new Job(packed, workers.run(() -> staging.write(new CheckedRows(unpacked))));
     }

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import tideline.clock.ByteWriter;
-import tideline.clock.ClockMap;
 import tideline.clock.Horizon;
 import tideline.record.merge.Entries;
+import tideline.record.merge.Heads;
 import tideline.record.merge.PageWriter;
 import tideline.store.run.Cursor;
 import tideline.store.snapshot.Chunk.Kind;
@@ -19,29 +19,29 @@ final class Pager {
     record Packed(Kind kind, byte[] payload) {}
 
     private final Horizon base;
-    private final ClockMap map;
+    private final Heads heads;
     private final int pageBytes;
     private final ByteWriter trimmed = new ByteWriter();
     private final ByteWriter lacking = new ByteWriter();
     private final ByteWriter text = new ByteWriter();
 
-    Pager(Horizon base, ClockMap map, int pageBytes) {
+    Pager(Horizon base, Heads heads, int pageBytes) {
         this.base = base;
-        this.map = map;
+        this.heads = heads;
         this.pageBytes = pageBytes;
     }
 
     /** At least one page, if only an empty one, so that a sparse snapshot still shows progress. */
     List<Packed> pack(Cursor rows, BooleanSupplier isWanted) {
         List<Packed> packed = new ArrayList<>();
-        PageWriter page = new PageWriter(map, text);
+        PageWriter page = new PageWriter(heads, text);
         Kind kind = Kind.ROWS;
         while (rows.next() && isWanted.getAsBoolean()) {
             findLacking(rows);
             for (int from = 0; from < lacking.size(); ) {
                 if (page.sizeBytes() >= pageBytes) {
                     packed.add(new Packed(kind, page.pack()));
-                    page = new PageWriter(map, text);
+                    page = new PageWriter(heads, text);
                     kind = from == 0 ? Kind.ROWS : Kind.MORE_OF_A_ROW;
                 }
                 int size = Entries.firstEntries(lacking.buffer(), from, lacking.size() - from, pageBytes);

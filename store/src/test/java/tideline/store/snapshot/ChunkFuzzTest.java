@@ -22,6 +22,7 @@ import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.merge.Heads;
 import tideline.record.merge.Origin;
 import tideline.record.merge.PageReader;
 import tideline.record.merge.PageWriter;
@@ -42,7 +43,7 @@ class ChunkFuzzTest {
     @FuzzTest(maxDuration = "60s")
     void aPageIsRefusedOrWhollySound(byte[] packed) {
         List<RecordState> states = new ArrayList<>();
-        PageWriter again = new PageWriter(MAP, new ByteWriter());
+        PageWriter again = new PageWriter(new Heads(MAP), new ByteWriter());
         try {
             CheckedRows rows = new CheckedRows(
                     List.of(unpack(packed == null ? new byte[0] : packed)).iterator());
@@ -82,7 +83,7 @@ class ChunkFuzzTest {
     }
 
     private static PageReader unpack(byte[] packed) {
-        return new PageReader(packed, MAP, new Coverage(new Lineage(), MAP), 1L << 40);
+        return new PageReader(packed, new Heads(MAP), new Coverage(new Lineage(), MAP), 1L << 40);
     }
 
     private static byte[] pageOf(int writes) {
@@ -99,7 +100,7 @@ class ChunkFuzzTest {
                     held.merge(RecordState.of(origin.prepare(edit, new Tag(tick % 3, tick), 0, tick)
                             .getFirst())));
         }
-        PageWriter page = new PageWriter(MAP, new ByteWriter());
+        PageWriter page = new PageWriter(new Heads(MAP), new ByteWriter());
         states.forEach((key, state) -> page.add(key, 0, key.length, state.bytes(), 0, state.bytes().length));
         return page.pack();
     }
