@@ -2,7 +2,6 @@ package tideline.store;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -24,27 +23,28 @@ import tideline.store.work.Workers;
  * it is folded into a sorted run on the heap, where readers see it at once, and later ingested as part of a file.
  */
 public final class RocksStore implements Store {
-    private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Lineage lineage;
     private final Budget budget;
-    private final Workers workers;
+    private final Workers folders;
+    private final Workers writers;
     private final BlockFolder blockFolder;
     private final HotRecords hot;
     private final Standings standings;
     private final Tiers tiers;
     private final Flusher flusher;
-    private volatile long backlogUntilNanos = System.nanoTime();
 
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
         this.budget = budget;
-        this.workers = new Workers("store", budget.foldThreads());
+        // Two pools, or the link would stand still for as long as each flush took.
+        this.folders = new Workers("fold", budget.foldThreads());
+        this.writers = new Workers("flush", budget.foldThreads());
         this.hot = new HotRecords(budget.flushBytes() / 2);
-        this.standings = new Standings(lineage, budget.flushBytes());
-        this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
+        this.standings = new Standings(lineage, budget.flushBytes() / 2);
+        this.blockFolder = new BlockFolder(folders, budget.marginBytes());
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
-        this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
+        this.tiers = new Tiers(Workers.await(writers.supply(() -> Database.open(folder))), lineage, writers);
         this.flusher = new Flusher(tiers::flush);
     }
 
@@ -77,7 +77,7 @@ public final class RocksStore implements Store {
     @Override
     public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
-        makeRoom(2 * budget.backlogBytes());
+        makeRoom(budget.backlogBytes() + budget.marginBytes());
         try (ContentsView view = openView()) {
             return standings.prepare(view, edits, writer, first, wallMillis);
         }
@@ -107,7 +107,7 @@ public final class RocksStore implements Store {
             makeRoom(budget.backlogBytes());
         } catch (DiskFullException _) {
             // Room for all that local writes may pile up, and for the remote ones that were waiting behind them.
-            makeRoom(3 * budget.backlogBytes());
+            makeRoom(budget.backlogBytes() + 2 * budget.marginBytes());
         }
         show(blocks);
     }
@@ -144,7 +144,8 @@ public final class RocksStore implements Store {
     public void close() {
         flusher.close();
         tiers.close();
-        workers.close();
+        folders.close();
+        writers.close();
     }
 
     private ContentsView openView() {
@@ -167,7 +168,7 @@ public final class RocksStore implements Store {
 
     private void show(List<Block> blocks) {
         if (blocks.stream().mapToLong(Block::rawBytes).sum() >= budget.flushBytes() / 2) {
-            backlogUntilNanos = System.nanoTime() + BACKLOG_LINGER_NANOS;
+            tiers.noteBacklog();
         }
         List<Spans> spans = blocks.stream().map(Block::spans).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
@@ -182,8 +183,9 @@ public final class RocksStore implements Store {
 
     /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */
     private void flushIfDue() {
-        boolean isBacklog = backlogUntilNanos - System.nanoTime() > 0;
-        if (tiers.contents().freshBytes() >= (isBacklog ? budget.backlogBytes() / 2 : budget.flushBytes())) {
+
+        if (tiers.contents().freshBytes()
+                >= (tiers.isTakingBacklog() ? budget.backlogBytes() / 2 : budget.flushBytes())) {
             flusher.request();
         }
     }

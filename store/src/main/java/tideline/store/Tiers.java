@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
@@ -29,13 +30,15 @@ final class Tiers implements AutoCloseable {
     private static final long MERGE_BELOW_BYTES = 512 << 10;
 
     private static final long LEAST_CLASS_BYTES = 512;
-    private static final long FILE_BYTES = 12 << 20;
+    private static final long LEAST_FILE_BYTES = 12 << 20;
+    private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Database database;
     private final Lineage lineage;
     private final Workers workers;
     private final AtomicReference<Contents> contents;
     private final ReentrantLock ingesting = new ReentrantLock(true);
+    private volatile long backlogUntilNanos = System.nanoTime();
     private volatile boolean closed;
 
     Tiers(Database database, Lineage lineage, Workers workers) {
@@ -75,6 +78,14 @@ final class Tiers implements AutoCloseable {
             Layer merged = Layer.merge(parts);
             update(now -> now.replacing(parts, merged));
         }
+    }
+
+    void noteBacklog() {
+        backlogUntilNanos = System.nanoTime() + BACKLOG_LINGER_NANOS;
+    }
+
+    boolean isTakingBacklog() {
+        return backlogUntilNanos - System.nanoTime() > 0;
     }
 
     void flush() {
@@ -124,23 +135,26 @@ final class Tiers implements AutoCloseable {
     }
 
     private void flushRuns() {
+        database.prepareForFlush(isTakingBacklog());
         Contents start = update(Contents::startingFlush);
         if (start.flushing().isEmpty()) {
             return;
         }
-        database.awaitCompaction();
+
         try (Staging staging = database.stage()) {
             List<Run> runs = start.runs();
             List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()));
-            workers.forEach(ranges, range -> staging.write(range.of(runs)));
+            workers.forEach(
+                    ranges,
+                    range -> staging.write(
+                            new Settling(range.of(runs), start.disk().rows())));
             ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
         }
     }
 
-    /** Rounded up to whole turns of the cores if that takes no more than halving the files, so that none stands idle. */
+    /** An ingest opens its files one after another, so there are no more than will keep the cores busy. */
     private int filesFor(long bytes) {
-        int files = (int) (1 + bytes / FILE_BYTES);
-        return 2 * files > workers.count() ? Math.ceilDiv(files, workers.count()) * workers.count() : files;
+        return (int) Math.min(1 + bytes / LEAST_FILE_BYTES, 2L * workers.count());
     }
 
     private void ingest(Staging staging, Applied label, BiFunction<Contents, Edition, Contents> change) {

@@ -18,6 +18,9 @@ import tideline.record.Write;
 public final class Entries {
     private static final Slice EXISTS = Slice.of("true");
 
+    /** A kind, two longs, and three more numbers of a byte each. */
+    private static final int LEAST_ENTRY_BYTES = 20;
+
     private Entries() {}
 
     /** Appends the entries of one write. */
@@ -85,6 +88,18 @@ public final class Entries {
             Entry.read(bytes, in);
         }
         return in.position() - offset;
+    }
+
+    public static boolean areAtLeast(int count, byte[] bytes, int offset, int length) {
+        if (length < count * LEAST_ENTRY_BYTES) {
+            return false;
+        }
+        EntryScanner entries = new EntryScanner(bytes, offset, length);
+        int found = 0;
+        while (found < count && entries.next()) {
+            found++;
+        }
+        return found == count;
     }
 
     static void read(byte[] bytes, int offset, int length, List<Version> versions, List<Removal> removals) {

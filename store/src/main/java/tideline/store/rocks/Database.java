@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
@@ -15,11 +14,9 @@ import org.rocksdb.RocksDBException;
 public final class Database implements AutoCloseable {
     static final byte[] LABEL_KEY = {0};
 
-    private static final int MAX_UNMERGED_FILES = 3_000;
-    private static final long POLL_NANOS = 50_000_000;
-
     private final Tuning tuning;
     private final RocksDB db;
+    private final Compaction compaction;
     private final Path stagingFolder;
     private final AtomicLong stagedFiles = new AtomicLong();
     private final Shared shared;
@@ -27,6 +24,7 @@ public final class Database implements AutoCloseable {
     private Database(Tuning tuning, RocksDB db, Path stagingFolder) {
         this.tuning = tuning;
         this.db = db;
+        this.compaction = new Compaction(db);
         this.stagingFolder = stagingFolder;
         this.shared = new Shared(() -> {
             db.close();
@@ -85,16 +83,10 @@ public final class Database implements AutoCloseable {
                 tuning.options(), () -> stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst"), shared);
     }
 
-    /** Waits while compaction is at work and far behind, since each file that it has yet to merge costs memory. */
-    public void awaitCompaction() {
-        try {
-            while (Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")) > MAX_UNMERGED_FILES
-                    && db.getLongProperty("rocksdb.num-running-compactions") > 0) {
-                LockSupport.parkNanos(POLL_NANOS);
-            }
-        } catch (RocksDBException e) {
-            throw Failures.of(e);
-        }
+    /** Lets compaction keep up with a flush that is to come. For one thread at a time. */
+    public void prepareForFlush(boolean isBacklog) {
+        compaction.use(isBacklog ? Compaction.Threshold.BACKLOG : Compaction.Threshold.STEADY);
+        compaction.awaitRoom();
     }
 
     /** Merges in the staged rows and replaces the label, durably and at one instant. For one thread at a time. */

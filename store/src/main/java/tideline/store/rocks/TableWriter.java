@@ -17,6 +17,7 @@ import tideline.store.run.Cursor;
 /** Writes one sorted file, on one thread. Rows go in through the C API, which costs a third less than JNI's copies. */
 final class TableWriter implements AutoCloseable {
     private static final MethodHandle MERGE = Native.procedure("rocksdb_sstfilewriter_merge", 6);
+    private static final MethodHandle PUT = Native.procedure("rocksdb_sstfilewriter_put", 6);
     private static final MethodHandle FREE = Native.procedure("rocksdb_free", 1);
 
     private final Arena arena = Arena.ofConfined();
@@ -34,7 +35,7 @@ final class TableWriter implements AutoCloseable {
         handle = arena.allocateFrom(JAVA_LONG, writer.getNativeHandle());
     }
 
-    /** Writes the row that a cursor is on and all that follow, to be merged with what the store has. Durable. */
+    /** Writes the row that a cursor is on and all that follow. Durable. */
     void writeRows(Path file, Cursor rows) throws RocksDBException, IOException {
         writer.open(file.toString());
         do {
@@ -64,8 +65,13 @@ final class TableWriter implements AutoCloseable {
         MemorySegment.copy(rows.bytes(), rows.keyFrom(), row, JAVA_BYTE, 0, rows.rowSize());
         long key = row.address();
         long keySize = rows.keySize();
+        long stateSize = rows.stateSize();
         try {
-            MERGE.invokeExact(handle.address(), key, keySize, key + keySize, (long) rows.stateSize(), error.address());
+            if (rows.isWhole()) {
+                PUT.invokeExact(handle.address(), key, keySize, key + keySize, stateSize, error.address());
+            } else {
+                MERGE.invokeExact(handle.address(), key, keySize, key + keySize, stateSize, error.address());
+            }
         } catch (Throwable e) {
             throw new IllegalStateException("a native call failed", e);
         }

@@ -31,8 +31,8 @@ final class Tuning implements AutoCloseable {
                         .setFilterPolicy(filter))
                 .setOptimizeFiltersForHits(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(128)
-                .setMaxBytesForLevelBase(1024 * MIB)
+                .setLevel0FileNumCompactionTrigger(Compaction.Threshold.STEADY.files())
+                .setMaxBytesForLevelBase(Compaction.Threshold.STEADY.bytes())
                 .setTargetFileSizeBase(32 * MIB)
                 // These guard the memtable, which is never written; reaching them would only slow an ingest.
                 .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
@@ -43,6 +43,10 @@ final class Tuning implements AutoCloseable {
                 .setMaxSubcompactions(Math.max(1, cores / 2))
                 .setMaxFileOpeningThreads(Math.min(cores, 8))
                 .setAllowFAllocate(false)
+                // A sync of the log waits behind whatever the disk has been given, so it is given a little at a time.
+                .setBytesPerSync(MIB)
+                // Or a reader that happens to let go of a file last would delete it.
+                .setAvoidUnnecessaryBlockingIO(true)
                 // After a full disk, RocksDB starts again once there is room for one of these.
                 .setWriteBufferSize(MIB)
                 .setStatsDumpPeriodSec(0)

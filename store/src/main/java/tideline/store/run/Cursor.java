@@ -14,6 +14,11 @@ public abstract class Cursor {
     /** Steps to the next row, if there is one. */
     public abstract boolean next();
 
+    /** Whether the row is all there is of its record, and so takes the place of what a store has. */
+    public boolean isWhole() {
+        return false;
+    }
+
     protected final void show(byte[] bytes, int keyFrom, int stateFrom, int end) {
         this.bytes = bytes;
         this.keyFrom = keyFrom;
