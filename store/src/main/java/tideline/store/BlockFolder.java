@@ -29,17 +29,21 @@ final class BlockFolder {
         this.maxPutByBytes = maxPutByBytes;
     }
 
-    void verify(Block block) {
-        if (block.rawBytes() < SHARE_BYTES / 2) {
-            block.verify();
-            return;
+    void verify(List<Block> blocks) {
+        List<Block> large = new ArrayList<>();
+        for (Block block : blocks) {
+            if (block.rawBytes() < SHARE_BYTES / 2) {
+                block.verify();
+            } else {
+                large.add(block);
+            }
         }
-        Workers.await(workers.run(() -> {
+        workers.forEach(large, block -> {
             block.verify();
             if (hasRoom()) {
                 put(block, Fold.blocks(List.of(block)));
             }
-        }));
+        });
     }
 
     List<Run> fold(List<Block> blocks) {

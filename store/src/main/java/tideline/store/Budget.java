@@ -6,29 +6,15 @@ import tideline.store.work.Workers;
  * How much heap the runs may take.
  *
  * @param flushBytes a flush starts when the fresh runs reach this
- * @param backlogBytes remote writes wait for a flush while all runs exceed this
+ * @param backlogBytes remote writes wait for a flush while all runs exceed this, and local writes at twice this
  * @param pageBytes how much of a snapshot goes into one page, before compression
  */
 record Budget(long flushBytes, long backlogBytes, int pageBytes) {
     private static final long MIB = 1 << 20;
 
-    /** A core replays this much in about five seconds, should a crash take it. */
-    private static final long BYTES_PER_CORE = 100 * MIB;
-
-    /** All else that a replica does fits in four fifths of a heap of this size. */
-    private static final long AMPLE_HEAP_BYTES = 2048 * MIB;
-
     static Budget forHeap(long heapBytes) {
-        long spareBytes = heapBytes / 5 + Math.max(0, heapBytes - AMPLE_HEAP_BYTES) / 2;
         return new Budget(
-                Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB),
-                Math.clamp(spareBytes, 8 * MIB, Math.max(2, Workers.CORES) * BYTES_PER_CORE),
-                4 << 20);
-    }
-
-    /** How far local writes may go beyond {@link #backlogBytes}, so that a backlog never makes them wait. */
-    long marginBytes() {
-        return Math.min(backlogBytes, 300 * MIB);
+                Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 5, 8 * MIB, 768 * MIB), 4 << 20);
     }
 
     /** Each needs some tens of megabytes to fold a large block, so a small heap gets few however many cores there are. */
@@ -48,6 +34,6 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
 
     /** Small enough that one batch cannot take the runs to where local writes would wait. */
     long batchBytes() {
-        return marginBytes() / 6;
+        return backlogBytes / 6;
     }
 }

@@ -23,11 +23,9 @@ import tideline.store.work.Workers;
  * it is folded into a sorted run on the heap, where readers see it at once, and later ingested as part of a file.
  */
 public final class RocksStore implements Store {
-
     private final Lineage lineage;
     private final Budget budget;
-    private final Workers folders;
-    private final Workers writers;
+    private final Workers workers;
     private final BlockFolder blockFolder;
     private final HotRecords hot;
     private final Standings standings;
@@ -37,14 +35,12 @@ public final class RocksStore implements Store {
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
         this.budget = budget;
-        // Two pools, or the link would stand still for as long as each flush took.
-        this.folders = new Workers("fold", budget.foldThreads());
-        this.writers = new Workers("flush", budget.foldThreads());
+        this.workers = new Workers("store", budget.foldThreads());
         this.hot = new HotRecords(budget.flushBytes() / 2);
-        this.standings = new Standings(lineage, budget.flushBytes() / 2);
-        this.blockFolder = new BlockFolder(folders, budget.marginBytes());
+        this.standings = new Standings(lineage, budget.flushBytes());
+        this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
-        this.tiers = new Tiers(Workers.await(writers.supply(() -> Database.open(folder))), lineage, writers);
+        this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
         this.flusher = new Flusher(tiers::flush);
     }
 
@@ -77,7 +73,7 @@ public final class RocksStore implements Store {
     @Override
     public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
-        makeRoom(budget.backlogBytes() + budget.marginBytes());
+        makeRoom(2 * budget.backlogBytes());
         try (ContentsView view = openView()) {
             return standings.prepare(view, edits, writer, first, wallMillis);
         }
@@ -91,8 +87,8 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public void verify(Block block) {
-        blockFolder.verify(block);
+    public void verify(List<Block> blocks) {
+        blockFolder.verify(blocks);
     }
 
     @Override
@@ -107,7 +103,7 @@ public final class RocksStore implements Store {
             makeRoom(budget.backlogBytes());
         } catch (DiskFullException _) {
             // Room for all that local writes may pile up, and for the remote ones that were waiting behind them.
-            makeRoom(budget.backlogBytes() + 2 * budget.marginBytes());
+            makeRoom(3 * budget.backlogBytes());
         }
         show(blocks);
     }
@@ -144,8 +140,7 @@ public final class RocksStore implements Store {
     public void close() {
         flusher.close();
         tiers.close();
-        folders.close();
-        writers.close();
+        workers.close();
     }
 
     private ContentsView openView() {
@@ -183,9 +178,8 @@ public final class RocksStore implements Store {
 
     /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */
     private void flushIfDue() {
-
-        if (tiers.contents().freshBytes()
-                >= (tiers.isTakingBacklog() ? budget.backlogBytes() / 2 : budget.flushBytes())) {
+        long dueBytes = tiers.isTakingBacklog() ? budget.backlogBytes() / 2 : budget.flushBytes();
+        if (tiers.contents().freshBytes() >= dueBytes) {
             flusher.request();
         }
     }

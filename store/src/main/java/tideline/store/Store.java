@@ -47,11 +47,11 @@ public interface Store extends AutoCloseable {
     void applyLocal(List<Write> writes, List<Spans> spans);
 
     /**
-     * {@link Block#verify Verifies} a peer's block. A store may also do here, while it has the block decoded, some of
-     * the work of applying it. Changes nothing. From any thread.
+     * {@link Block#verify Verifies} a peer's blocks. A store may also do here, while it has them decoded, some of
+     * the work of applying them. Changes nothing. From any thread.
      */
-    default void verify(Block block) {
-        block.verify();
+    default void verify(List<Block> blocks) {
+        blocks.forEach(Block::verify);
     }
 
     /** Shows logged blocks, given in log order, at one instant. Large batches cost less a write. On the remote thread. */

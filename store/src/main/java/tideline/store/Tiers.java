@@ -143,18 +143,21 @@ final class Tiers implements AutoCloseable {
 
         try (Staging staging = database.stage()) {
             List<Run> runs = start.runs();
+            Edition disk = start.disk().rows();
             List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()));
-            workers.forEach(
-                    ranges,
-                    range -> staging.write(
-                            new Settling(range.of(runs), start.disk().rows())));
+            workers.forEach(ranges, flushThreads(), range -> staging.write(new Settling(range.of(runs), disk)));
             ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
         }
     }
 
     /** An ingest opens its files one after another, so there are no more than will keep the cores busy. */
     private int filesFor(long bytes) {
-        return (int) Math.min(1 + bytes / LEAST_FILE_BYTES, 2L * workers.count());
+        return (int) Math.min(1 + bytes / LEAST_FILE_BYTES, 2L * flushThreads());
+    }
+
+    /** Not all of them, or the link would stand still for as long as each flush took. */
+    private int flushThreads() {
+        return Math.ceilDiv(2 * workers.count(), 3);
     }
 
     private void ingest(Staging staging, Applied label, BiFunction<Contents, Edition, Contents> change) {

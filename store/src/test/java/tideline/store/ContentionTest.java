@@ -66,14 +66,33 @@ class ContentionTest {
         }
     }
 
+    /** The flush of the second batch writes the record whole, and must not hide what the first left on the disk. */
+    @Test
+    void aContendedRecordKeepsWhatEarlierFlushesHeldOfIt() {
+        Lineage fleet = new Lineage();
+        List<Write> writes = new ArrayList<>();
+        for (int writer = 0; writer < 400; writer++) {
+            fleet.add(new Clock(writer, "w" + writer, List.of()));
+            writes.addAll(firstWriteOf(writer, fleet));
+        }
+        try (TestReplica depot = new TestReplica("depot", root, TestReplica.ORDINARY)) {
+            for (List<Write> batch :
+                    List.of(writes.subList(0, 10), writes.subList(10, 390), writes.subList(390, 400))) {
+                depot.receive(batch, fleet);
+                depot.store.flush();
+            }
+            assertEquals(
+                    399, TestReplica.export(depot.store).getFirst().conflicts().size());
+        }
+    }
+
     @Test
     void everyWritersConcurrentValueSurvivesUntilOneDeleteRemovesThemAll() {
         Lineage fleet = new Lineage();
         List<Write> writes = new ArrayList<>();
         for (int writer = 0; writer < WRITERS; writer++) {
             fleet.add(new Clock(writer, "w" + writer, List.of()));
-            writes.addAll(new Origin(fleet, "w" + writer, _ -> RecordState.EMPTY)
-                    .prepare(List.of(put("hot", "n", "" + writer)), new Tag(writer, 1), 0, writer));
+            writes.addAll(firstWriteOf(writer, fleet));
         }
         try (TestReplica depot = new TestReplica("depot", root.resolve("depot"), TestReplica.ORDINARY);
                 TestReplica train = new TestReplica("train", root.resolve("train"), TestReplica.ORDINARY)) {
@@ -150,5 +169,10 @@ class ContentionTest {
 
     private static CompletableFuture<Void> onItsOwnThread(Runnable work) {
         return CompletableFuture.runAsync(work, task -> Thread.ofPlatform().start(task));
+    }
+
+    private static List<Write> firstWriteOf(int writer, Lineage fleet) {
+        return new Origin(fleet, "w" + writer, _ -> RecordState.EMPTY)
+                .prepare(List.of(put("hot", "n", "" + writer)), new Tag(writer, 1), 0, writer);
     }
 }

@@ -53,7 +53,7 @@ final class Removals {
     }
 
     private static boolean place(Removal removal, Removal[] slots) {
-        int hash = (int) ((removal.clock() + removal.field().hashCode()) * 0x9e3779b97f4a7c15L >>> Integer.SIZE);
+        int hash = (int) (((removal.clock() + removal.field().hashCode()) * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
         for (int probe = 0; probe < PROBES; probe++) {
             int slot = (hash + probe) & (slots.length - 1);
             Removal held = slots[slot];

@@ -35,7 +35,7 @@ public final class ThreadedLoop implements Loop, Executor {
         this.onFailure = onFailure;
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         for (Lane lane : Lane.values()) {
-            lanes.put(lane, pool(lane.name(), lane.isSerial() ? 1 : Math.clamp(CORES, 2, lane == Lane.BULK ? 32 : 4)));
+            lanes.put(lane, pool(lane.name(), lane.isSerial() ? 1 : Math.clamp(CORES, 2, lane == Lane.BULK ? 16 : 4)));
         }
     }
 

@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -20,8 +21,14 @@ final class TableWriter implements AutoCloseable {
     private static final MethodHandle PUT = Native.procedure("rocksdb_sstfilewriter_put", 6);
     private static final MethodHandle FREE = Native.procedure("rocksdb_free", 1);
 
+    private static final String DESTRUCTOR = "_ZN7rocksdb13SstFileWriterD1Ev";
+    private static final String CONSTRUCTOR =
+            "_ZN7rocksdb13SstFileWriterC1ERKNS_10EnvOptionsERKNS_7OptionsEPKNS_10ComparatorEPNS_18ColumnFamilyHandleEbNS_3Env10IOPriorityE";
+    private static final String BYTE_ORDER = "_ZN7rocksdb18BytewiseComparatorEv";
+    private static final long NO_RATE_LIMIT = 4;
+
     private final Arena arena = Arena.ofConfined();
-    private final EnvOptions envOptions = new EnvOptions();
+    private final EnvOptions envOptions = new EnvOptions().setBytesPerSync(1 << 20);
     private final SstFileWriter writer;
 
     /** The C API's writer, which is a struct that holds only a pointer to the real one. */
@@ -33,6 +40,28 @@ final class TableWriter implements AutoCloseable {
     TableWriter(Options options) {
         writer = new SstFileWriter(envOptions, options);
         handle = arena.allocateFrom(JAVA_LONG, writer.getNativeHandle());
+        keepInPageCache(options);
+    }
+
+    /**
+     * As Java and C make it, a writer has the kernel forget what it wrote. The newest rows are those read most, and they
+     * would come from a disk that a catch-up keeps busy. Only C++ can ask otherwise, so the writer is made again in place.
+     */
+    private void keepInPageCache(Options options) {
+        if (Stream.of(DESTRUCTOR, CONSTRUCTOR, BYTE_ORDER).allMatch(Native::has)) {
+            long self = writer.getNativeHandle();
+            Object order = Native.call(Native.function(BYTE_ORDER, 0));
+            Native.call(Native.procedure(DESTRUCTOR, 1), self);
+            Native.call(
+                    Native.procedure(CONSTRUCTOR, 7),
+                    self,
+                    envOptions.getNativeHandle(),
+                    options.getNativeHandle(),
+                    order,
+                    0L,
+                    0L,
+                    NO_RATE_LIMIT);
+        }
     }
 
     /** Writes the row that a cursor is on and all that follow. Durable. */

@@ -1,8 +1,11 @@
 package tideline.store.work;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -63,6 +66,16 @@ public final class Workers implements AutoCloseable {
     public <T> void forEach(List<T> items, Consumer<T> task) {
         await(CompletableFuture.allOf(
                 items.stream().map(item -> run(() -> task.accept(item))).toArray(CompletableFuture<?>[]::new)));
+    }
+
+    /** As {@link #forEach}, on no more than so many threads. */
+    public <T> void forEach(List<T> items, int threads, Consumer<T> task) {
+        Queue<T> left = new ConcurrentLinkedQueue<>(items);
+        forEach(Collections.nCopies(Math.min(threads, items.size()), left), queue -> {
+            for (T item = queue.poll(); item != null; item = queue.poll()) {
+                task.accept(item);
+            }
+        });
     }
 
     public int count() {

@@ -131,8 +131,8 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
             List<Block> blocks = encoded.stream().map(Block::parse).toList();
             for (Block block : blocks) {
                 MalformedException.unless(Stamps.isLegal(block.highestStamp()), "illegal stamp");
-                context.store().verify(block);
             }
+            context.store().verify(blocks);
             return new Sound(blocks);
         } catch (MalformedException e) {
             return new Unsound("bad block: " + Objects.toString(e.getMessage()));
