@@ -37,7 +37,10 @@ public final class Numbers {
     private int unpacked;
     private int bit;
 
-    /** @param buckets null if every number has the same {@code width} */
+    /**
+     * @param source has {@link Slices#SLACK} after the column
+     * @param buckets null if every number has the same {@code width}
+     */
     Numbers(byte[] source, int offset, long least, int count, int width, byte @Nullable [] buckets) {
         this.source = source;
         this.bit = Byte.SIZE * offset;
@@ -79,48 +82,44 @@ public final class Numbers {
         MalformedException.unless(more > 0, "a column is too short");
         nextReady = ready.length - more;
         if (buckets != null) {
-            unpackBuckets(buckets);
+            bit = unpackBuckets(buckets, source, bit, ready);
         } else if (width > 0) {
-            unpackEven();
+            bit = unpackEven(source, bit, ready);
         } else if (unpacked == 0) {
             Arrays.fill(ready, least);
         }
         unpacked += more;
     }
 
-    private void unpackEven() {
-        int at = bit;
-        for (int i = nextReady; i < ready.length; i++, at += width) {
-            ready[i] = least + bits(source, at, width);
+    // These two loops call nothing that is not inlined, and read no field. Either would make them twice as slow.
+    private int unpackEven(byte[] source, int firstBit, long[] into) {
+        int at = firstBit;
+        int each = width;
+        long base = least;
+        for (int i = nextReady; i < into.length; i++, at += each) {
+            into[i] = base + (bitsFrom(source, at, each) & -1L >>> -each);
         }
-        bit = at;
+        return at;
     }
 
-    private void unpackBuckets(byte[] buckets) {
-        int at = bit;
+    private int unpackBuckets(byte[] buckets, byte[] source, int firstBit, long[] into) {
+        int at = firstBit;
         int first = unpacked - nextReady;
-        for (int i = nextReady; i < ready.length; i++) {
+        long base = least;
+        for (int i = nextReady; i < into.length; i++) {
             int bucket = buckets[first + i] & 0xff;
-            ready[i] = least + LOWEST[bucket] + bits(source, at, BITS_LEFT[bucket]);
-            at += BITS_LEFT[bucket];
+            int bitsLeft = BITS_LEFT[bucket];
+            into[i] = base + LOWEST[bucket] + (bitsFrom(source, at, bitsLeft) & ~(-1L << bitsLeft));
+            at += bitsLeft;
         }
-        bit = at;
+        return at;
     }
 
-    /** Buckets that ask for more bits than were stored get those of other columns, which is as good as any lie. */
-    private static long bits(byte[] source, int from, int count) {
-        int at = from >>> 3;
-        if (count > BITS_IN_A_LOAD || at > source.length - Long.BYTES) {
-            return bitsByBytes(source, from, count);
-        }
-        return (long) Slices.WORDS.get(source, at) >>> (from & 7) & ~(-1L << count);
-    }
-
-    private static long bitsByBytes(byte[] source, int from, int count) {
-        long bits = 0;
-        for (int at = from; at < from + count && at >>> 3 < source.length; at = (at | 7) + 1) {
-            bits |= (source[at >>> 3] & 0xffL) >>> (at & 7) << (at - from);
-        }
-        return bits & -1L >>> -count;
+    /** At least so many. Buckets that ask for more than were stored get other columns' bits, as good as any lie. */
+    private static long bitsFrom(byte[] source, int bit, int count) {
+        int at = bit >>> 3;
+        MalformedException.unless(at < source.length - Long.BYTES, "a column is too short");
+        long bits = (long) Slices.WORDS.get(source, at) >>> (bit & 7);
+        return count <= BITS_IN_A_LOAD ? bits : bits | (long) source[at + Long.BYTES] << 1 << (63 - (bit & 7));
     }
 }

@@ -2,6 +2,7 @@ package tideline.record.block;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.MalformedException;
@@ -21,12 +22,15 @@ final class Unpacker implements AutoCloseable {
     Numbers numbers(int count) {
         long least = in.signedLong();
         int width = (int) in.upTo(Packer.BUCKETED);
-        if (width != Packer.BUCKETED) {
-            return new Numbers(source, in.skip(Bits.bytesFor((long) width * count)), least, count, width, null);
+        byte[] buckets = width == Packer.BUCKETED ? new byte[count] : null;
+        if (buckets != null) {
+            bytes(buckets, count);
         }
-        byte[] buckets = new byte[count];
-        bytes(buckets, count);
-        return new Numbers(source, in.skip(in.count(1)), least, count, 0, buckets);
+        int offset = in.skip(buckets == null ? Bits.bytesFor((long) width * count) : in.count(1));
+        int end = in.position() + Slices.SLACK;
+        return end <= source.length
+                ? new Numbers(source, offset, least, count, width, buckets)
+                : new Numbers(Arrays.copyOfRange(source, offset, end), 0, least, count, width, buckets);
     }
 
     void bytes(byte[] into, int length) {
