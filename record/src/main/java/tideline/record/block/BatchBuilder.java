@@ -18,8 +18,8 @@ import tideline.record.Write;
 
 /** Gathers the writes of one block, from objects or from the rows of other blocks, and says when it is full. */
 final class BatchBuilder {
-    /** Text may not compress at all, and a link can send nothing else, heartbeats included, until a block is through. */
-    private static final int FULL_TEXT_BYTES = 3 << 20;
+    /** Beyond this a block saves few bytes, and packing it takes a lot of memory. */
+    private static final int FULL_TEXT_BYTES = 6 << 20;
 
     /** A third of the most that a reader takes, since a character of a name may take three bytes. */
     private static final int FULL_RAW_BYTES = Block.MAX_BYTES / 3;
@@ -49,7 +49,7 @@ final class BatchBuilder {
 
     private int[] shapeNumbers = {};
 
-    /** @param writesLeft at least as many as will be added */
+    /** @param writesLeft the most that it will take */
     BatchBuilder(long writesLeft) {
         int capacity = (int) Math.min(writesLeft, Block.MAX_WRITES);
         tags = new Tags.Builder(capacity);

@@ -1,7 +1,5 @@
 package tideline.record.block;
 
-import tideline.clock.ByteWriter;
-
 /** Gathers a known number of bits, lowest first. */
 final class Bits {
     private final byte[] bytes;
@@ -33,8 +31,9 @@ final class Bits {
         position += width;
     }
 
-    void writeTo(ByteWriter out) {
+    /** The bits, and a few bytes more. */
+    byte[] finish() {
         Slices.WORDS.set(bytes, position / Long.SIZE * Long.BYTES, pending);
-        out.raw(bytes, 0, bytesFor(position));
+        return bytes;
     }
 }

@@ -15,6 +15,9 @@ import tideline.record.Write;
 
 /** Makes blocks, from writes or from other blocks. The order of the writes is always kept. */
 public final class Blocks {
+    /** A link can send nothing else, heartbeats included, until a block is through. */
+    private static final int MAX_PACKED_BYTES = 3 << 20;
+
     private Blocks() {}
 
     public static long writeCount(List<Block> blocks) {
@@ -35,12 +38,11 @@ public final class Blocks {
             }
             Batch batch = builder.build(lineage::require);
             batch.shapes().forEach(Shape::check);
-            Block block = Block.encode(batch);
-            if (batch.size() == 1 && block.rawBytes() > Names.MAX_LISTED * Batch.FIELD_BYTES) {
+            pack(batch, blocks);
+            if (batch.size() == 1 && batch.rawBytes() > Names.MAX_LISTED * Batch.FIELD_BYTES) {
                 // The builder takes a first write however large, so only a reader can say whether this one is too much.
-                block.verify();
+                blocks.getLast().verify();
             }
-            blocks.add(block);
         }
         return blocks;
     }
@@ -80,14 +82,33 @@ public final class Blocks {
             for (int row = 0; row < batch.size(); row++) {
                 if (batch.tick(row) > heldTickOf.applyAsLong(batch.clock(row))) {
                     while (!builder.offer(batch, row)) {
-                        packed.add(Block.encode(builder.build(openingOf)));
+                        pack(builder.build(openingOf), packed);
                         builder = new BatchBuilder(left);
                     }
                     left--;
                 }
             }
         }
-        packed.add(Block.encode(builder.build(openingOf)));
+        pack(builder.build(openingOf), packed);
         return packed;
+    }
+
+    /** Only packing tells how well text packs. If it packs badly, the batch is cut into smaller ones. */
+    private static void pack(Batch batch, List<Block> into) {
+        Block whole = Block.encode(batch);
+        if (whole.bytes().length <= MAX_PACKED_BYTES || batch.size() == 1) {
+            into.add(whole);
+            return;
+        }
+        Map<Long, Clock> openings = new HashMap<>();
+        whole.spans().openings().forEach(opening -> openings.put(opening.id(), opening));
+        int partSize = Math.ceilDiv(batch.size(), 2 + whole.bytes().length / MAX_PACKED_BYTES);
+        for (int row = 0; row < batch.size(); ) {
+            BatchBuilder part = new BatchBuilder(partSize);
+            while (row < batch.size() && part.offer(batch, row)) {
+                row++;
+            }
+            pack(part.build(clock -> Objects.requireNonNull(openings.get(clock))), into);
+        }
     }
 }

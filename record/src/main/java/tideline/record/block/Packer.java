@@ -10,14 +10,23 @@ import tideline.clock.ByteWriter;
  *
  * <p>Numbers are stored less their minimum. Evenly spread ones all get the same width. Otherwise each is split into
  * a <i>bucket</i>, which gives its magnitude and first three bits, and the bits that are left. Buckets are bytes, in
- * which zstd finds whatever skew and runs there are, and the rest is noise that nothing could shrink.
+ * which zstd finds whatever skew and runs there are, and the rest is noise that nothing could shrink. But zstd spends
+ * at least a bit on a byte, so numbers of up to four bits are <i>crowded</i> several to a byte before it sees them.
  */
 final class Packer implements AutoCloseable {
     /** Stands where the width would. */
     static final int BUCKETED = 65;
 
+    /** This and 1, 2 or 4 more stand where the width would. */
+    static final int CROWDED = BUCKETED;
+
+    static final int MAX_CROWDED_WIDTH = 4;
+
     /** Below this zstd costs more than it saves, and tiny blocks never have to set it up. */
     private static final int LEAST_TO_COMPRESS = 128;
+
+    private static final int LEAST_MATCH_OF_SYMBOLS = 7;
+    private static final int HASH_BITS_FOR_SYMBOLS = 7;
 
     final ByteWriter out;
     private @Nullable ZstdCompressCtx zstd;
@@ -37,12 +46,14 @@ final class Packer implements AutoCloseable {
         out.signedLong(least);
         if (width == 0) {
             out.oneByte(0);
-        } else if (!tryBuckets(values, least, Bits.bytesFor((long) width * values.length))) {
-            Bits bits = new Bits((long) width * values.length);
-            for (long value : values) {
-                bits.put(value - least, width);
-            }
-            bits.writeTo(out.oneByte(width));
+            return;
+        }
+        int evenBytes = Bits.bytesFor((long) width * values.length);
+        boolean packed = width <= MAX_CROWDED_WIDTH
+                ? tryCrowding(values, least, width == 3 ? 4 : width, evenBytes)
+                : tryBuckets(values, least, evenBytes);
+        if (!packed) {
+            out.oneByte(width).raw(even(values, least, width), 0, evenBytes);
         }
     }
 
@@ -55,7 +66,7 @@ final class Packer implements AutoCloseable {
     }
 
     void bytes(byte[] bytes, int length) {
-        bytes(bytes, length, out);
+        bytes(bytes, length, 0, 0, out);
     }
 
     @Override
@@ -71,6 +82,27 @@ final class Packer implements AutoCloseable {
         return 4 * bitsLeft + (int) (value >>> bitsLeft);
     }
 
+    private static byte[] even(long[] values, long least, int width) {
+        Bits bits = new Bits((long) width * values.length);
+        for (long value : values) {
+            bits.put(value - least, width);
+        }
+        return bits.finish();
+    }
+
+    private boolean tryCrowding(long[] values, long least, int width, int bytesToBeat) {
+        int length = Bits.bytesFor((long) width * values.length);
+        if (length < LEAST_TO_COMPRESS) {
+            return false;
+        }
+        ByteWriter packed = symbols(even(values, least, width), length);
+        if (packed.size() >= bytesToBeat) {
+            return false;
+        }
+        out.oneByte(CROWDED + width).raw(packed.buffer(), 0, packed.size());
+        return true;
+    }
+
     private boolean tryBuckets(long[] values, long least, int bytesToBeat) {
         byte[] buckets = new byte[values.length];
         long bitCount = 0;
@@ -78,8 +110,7 @@ final class Packer implements AutoCloseable {
             buckets[i] = (byte) bucketOf(values[i] - least);
             bitCount += Bits.widthOf((values[i] - least) >>> 3);
         }
-        ByteWriter packed = new ByteWriter(values.length / 2 + 16);
-        bytes(buckets, buckets.length, packed);
+        ByteWriter packed = symbols(buckets, buckets.length);
         if (packed.size() + Bits.bytesFor(bitCount) >= bytesToBeat) {
             return false;
         }
@@ -88,17 +119,25 @@ final class Packer implements AutoCloseable {
             int bitsLeft = Bits.widthOf((value - least) >>> 3);
             bits.put((value - least) & ((1L << bitsLeft) - 1), bitsLeft);
         }
-        bits.writeTo(
-                out.oneByte(BUCKETED).raw(packed.buffer(), 0, packed.size()).varLong(Bits.bytesFor(bitCount)));
+        out.oneByte(BUCKETED).raw(packed.buffer(), 0, packed.size());
+        out.varLong(Bits.bytesFor(bitCount)).raw(bits.finish(), 0, Bits.bytesFor(bitCount));
         return true;
     }
 
-    /** A zstd frame after its length, or the bytes as they are after a 0. */
-    private void bytes(byte[] bytes, int length, ByteWriter to) {
+    /** Among few symbols, short or distant matches are mostly chance, and cost more than the symbols would. */
+    private ByteWriter symbols(byte[] symbols, int length) {
+        ByteWriter packed = new ByteWriter(length / 2 + 16);
+        bytes(symbols, length, LEAST_MATCH_OF_SYMBOLS, HASH_BITS_FOR_SYMBOLS, packed);
+        return packed;
+    }
+
+    /** A zstd frame after its length, or the bytes as they are after a 0. A setting of 0 leaves the choice to zstd. */
+    private void bytes(byte[] bytes, int length, int leastMatch, int hashBits, ByteWriter to) {
         if (length >= LEAST_TO_COMPRESS) {
             if (zstd == null) {
                 zstd = new ZstdCompressCtx().setLevel(1).setContentSize(false);
             }
+            zstd.setMinMatch(leastMatch).setHashLog(hashBits);
             byte[] frame = new byte[(int) Zstd.compressBound(length)];
             int frameLength = zstd.compressByteArray(frame, 0, frame.length, bytes, 0, length);
             if (frameLength < length) {

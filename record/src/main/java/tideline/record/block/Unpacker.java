@@ -21,7 +21,13 @@ final class Unpacker implements AutoCloseable {
     /** Passes over a column, and returns a reader for it that outlives this one. */
     Numbers numbers(int count) {
         long least = in.signedLong();
-        int width = (int) in.upTo(Packer.BUCKETED);
+        int width = (int) in.upTo(Packer.CROWDED + Packer.MAX_CROWDED_WIDTH);
+        if (width > Packer.CROWDED) {
+            int length = Bits.bytesFor((long) (width - Packer.CROWDED) * count);
+            byte[] bits = new byte[length + Slices.SLACK];
+            bytes(bits, length);
+            return new Numbers(bits, 0, least, count, width - Packer.CROWDED, null);
+        }
         byte[] buckets = width == Packer.BUCKETED ? new byte[count] : null;
         if (buckets != null) {
             bytes(buckets, count);
