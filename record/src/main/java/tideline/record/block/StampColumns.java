@@ -3,11 +3,25 @@ package tideline.record.block;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 
-/** Each row's stamp, as a series of milliseconds and one of counters. */
+/** Each row's stamp, as a series of milliseconds and one of counters. An instance reads them. */
 final class StampColumns {
     private static final long COUNTER_MASK = (1L << Stamps.COUNTER_BITS) - 1;
 
-    private StampColumns() {}
+    final long[] stamps;
+    private final int[] spanOfRow;
+    private final long[] lastStamps;
+    private final Series millisColumn;
+    private final Series counters;
+    private long highest;
+
+    StampColumns(Tags tags, Unpacker unpacker) {
+        stamps = new long[tags.size()];
+        spanOfRow = tags.spanOfRow;
+        lastStamps = new long[tags.spans.size()];
+        Origins origins = Origins.untimed(lastStamps.length, spanOfRow);
+        millisColumn = new Series(stamps.length, origins, unpacker);
+        counters = new Series(stamps.length, origins, unpacker);
+    }
 
     static void write(long[] stamps, Tags tags, Packer packer) {
         long[] millis = new long[tags.size()];
@@ -25,20 +39,21 @@ final class StampColumns {
         Series.write(counters, rows, origins, packer);
     }
 
-    static long[] read(Tags tags, Unpacker unpacker) {
-        long[] stamps = new long[tags.size()];
-        Origins origins = Origins.untimed(tags.spans.size(), tags.spanOfRow);
-        Series millisColumn = new Series(stamps.length, origins, unpacker);
-        Series counters = new Series(stamps.length, origins, unpacker);
-        long[] lastStamps = new long[tags.spans.size()];
-        for (int row = 0; row < stamps.length; row++) {
-            int span = tags.spanOfRow[row];
+    void read(int fromRow, int toRow) {
+        for (int row = fromRow; row < toRow; row++) {
+            int span = spanOfRow[row];
             long millis = millisColumn.next(row);
             long counter = (counters.next(row) + leastStamp(millis, lastStamps[span])) & COUNTER_MASK;
-            stamps[row] = lastStamps[span] = millis << Stamps.COUNTER_BITS | counter;
-            MalformedException.unless(Stamps.isLegal(stamps[row]), "illegal stamp");
+            long stamp = millis << Stamps.COUNTER_BITS | counter;
+            MalformedException.unless(Stamps.isLegal(stamp), "illegal stamp");
+            stamps[row] = stamp;
+            lastStamps[span] = stamp;
+            highest = Math.max(highest, stamp);
         }
-        return stamps;
+    }
+
+    long highest() {
+        return highest;
     }
 
     /** What the stamp is unless another writer's pushed it up, so that the stored counter is nearly always 0. */
