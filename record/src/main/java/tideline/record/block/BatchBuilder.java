@@ -111,7 +111,7 @@ final class BatchBuilder {
         return new Batch(
                 tags.build(openingOf),
                 stamps,
-                Layout.of(shapes, shapeIndexes, size),
+                new Layout(shapes, Arrays.copyOf(shapeIndexes, size)),
                 new Replacements(firstReplaced, replaced.toArray(Replaced[]::new)),
                 text,
                 offsets);

@@ -64,7 +64,7 @@ public final class Block {
         try (Packer packer = new Packer(out)) {
             header.writeTo(packer);
             int bodyOffset = out.size();
-            BodyWriter.write(batch, packer);
+            Body.write(batch, packer);
             out.fixedInt(Checksums.of(out.buffer(), 0, out.size()));
             MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
             return new Block(out.toBytes(), header, bodyOffset);
@@ -136,7 +136,10 @@ public final class Block {
 
     private Batch decode() {
         try (Unpacker unpacker = new Unpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
-            return new BodyReader(header, unpacker).read();
+            Batch batch = Body.read(header, unpacker);
+            MalformedException.unless(batch.rawBytes() == rawBytes(), "size does not match the header");
+            MalformedException.unless(batch.highestStamp() == highestStamp(), "stamps do not match the header");
+            return batch;
         }
     }
 }

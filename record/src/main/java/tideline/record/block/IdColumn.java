@@ -28,7 +28,6 @@ final class IdColumn extends TextColumn {
     private final TextColumn newColumn;
     private final long[] newIds;
     private int newCount;
-    int warmed;
 
     /** For each slot of {@link Origins}, the two ids that its writer's next may be the successor of, by code. */
     private final long[] predecessors;
@@ -89,12 +88,6 @@ final class IdColumn extends TextColumn {
         } else {
             out.append(out.text, newIds[code - REPEATS]);
         }
-    }
-
-    /** Fetches what the row's id may follow. Many fetches in a row overlap, where {@link #append} waits for each. */
-    void warm(int row) {
-        int slot = 2 * origins.slotOf(row, predecessors.length >> 1);
-        warmed += out.text[Slices.offset(predecessors[slot + CONTINUES_RUN])];
     }
 
     private long appendNew(int row) {

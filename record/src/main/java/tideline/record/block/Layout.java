@@ -42,48 +42,25 @@ final class Layout {
 
     final Column[][] columnsOfShape;
 
-    /** How many rows of each shape are still to be placed. */
-    private final int[] unplaced;
-
-    /** The rows must then be given to {@link #place} in order. */
-    Layout(List<Shape> shapes, int[] rowsOfShape, int rowCount) {
+    Layout(List<Shape> shapes, int[] shapeOfRow) {
         this.shapes = List.copyOf(shapes);
-        this.rowsOfShape = rowsOfShape;
-        this.unplaced = rowsOfShape.clone();
-        this.shapeOfRow = new int[rowCount];
-        this.firstCells = new int[rowCount + 1];
+        this.shapeOfRow = shapeOfRow;
+        this.rowsOfShape = new int[shapes.size()];
         this.rawBytesOfShape = new long[shapes.size()];
+        this.firstCells = new int[shapeOfRow.length + 1];
         this.columnsOfShape = new Column[shapes.size()][];
         Map<Heading, Column> byHeading = new HashMap<>();
         for (int shape = 0; shape < shapes.size(); shape++) {
-            rawBytesOfShape[shape] = shapes.get(shape).rawBytes();
             columnsOfShape[shape] = columnsOf(shapes.get(shape), byHeading);
+            rawBytesOfShape[shape] = shapes.get(shape).rawBytes();
+        }
+        placeRows();
+        for (int shape = 0; shape < shapes.size(); shape++) {
+            MalformedException.unless(rowsOfShape[shape] > 0, "a shape is not used");
             for (Column column : columnsOfShape[shape]) {
                 column.size += rowsOfShape[shape];
             }
         }
-    }
-
-    static Layout of(List<Shape> shapes, int[] shapeOfRow, int rowCount) {
-        int[] rowsOfShape = new int[shapes.size()];
-        for (int row = 0; row < rowCount; row++) {
-            rowsOfShape[shapeOfRow[row]]++;
-        }
-        Layout layout = new Layout(shapes, rowsOfShape, rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            layout.place(row, shapeOfRow[row]);
-        }
-        return layout;
-    }
-
-    void place(int row, int shape) {
-        MalformedException.unless(unplaced[shape]-- > 0, "a shape has too many rows");
-        shapeOfRow[row] = shape;
-        firstCells[row + 1] = firstCells[row] + columnsOfShape[shape].length;
-    }
-
-    int cellCount() {
-        return columns.stream().mapToInt(column -> column.size).sum();
     }
 
     /** What the shapes add to {@link Block#rawBytes}. Unless that is within bounds, the cells may have overflowed. */
@@ -93,6 +70,14 @@ final class Layout {
             total += rowsOfShape[shape] * rawBytesOfShape[shape];
         }
         return total;
+    }
+
+    private void placeRows() {
+        for (int row = 0, cell = 0; row < shapeOfRow.length; row++) {
+            rowsOfShape[shapeOfRow[row]]++;
+            cell += columnsOfShape[shapeOfRow[row]].length;
+            firstCells[row + 1] = cell;
+        }
     }
 
     private Column[] columnsOf(Shape shape, Map<Heading, Column> byHeading) {

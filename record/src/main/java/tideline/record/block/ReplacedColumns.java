@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import tideline.clock.ByteWriter;
 import tideline.clock.LongTable;
-import tideline.clock.MalformedException;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
 import tideline.record.Replaced;
@@ -38,15 +37,27 @@ final class ReplacedColumns {
             Scope scope = new Scope(entries[i].fields(), entries[i].presence());
             scopeColumn[i] = scopes.computeIfAbsent(scope, _ -> scopes.size());
         }
-        packer.out.varLong(entries.length);
-        if (entries.length == 0) {
+        packer.out.varLong(scopes.size());
+        if (scopes.isEmpty()) {
             return;
         }
-        packer.out.varLong(scopes.size());
         scopes.keySet().forEach(scope -> Names.write(scope.fields(), literals.bool(scope.presence())));
         writeCounts(replacements, packer);
         packer.numbers(scopeColumn);
         writeTags(replacements, packer);
+    }
+
+    Replacements read(Unpacker unpacker, Names names, int maxEntries) {
+        Scope[] scopes = new Scope[(int) unpacker.in.upTo(maxEntries)];
+        if (scopes.length == 0) {
+            return new Replacements(new int[spanOfRow.length + 1], new Replaced[0]);
+        }
+        for (int i = 0; i < scopes.length; i++) {
+            boolean presence = names.in.bool();
+            scopes[i] = new Scope(names.read(), presence);
+        }
+        int[] firsts = readFirsts(unpacker, maxEntries);
+        return new Replacements(firsts, readEntries(firsts, scopes, unpacker));
     }
 
     private void writeCounts(Replacements replacements, Packer packer) {
@@ -86,6 +97,38 @@ final class ReplacedColumns {
         packer.numbers(ticks);
     }
 
+    private Replaced[] readEntries(int[] firsts, Scope[] scopes, Unpacker unpacker) {
+        Replaced[] entries = new Replaced[firsts[spanOfRow.length]];
+        Numbers scopeColumn = unpacker.numbers(entries.length);
+        long[] outsiders = new long[unpacker.in.count(Long.BYTES)];
+        Arrays.setAll(outsiders, _ -> unpacker.in.fixedLong());
+        Numbers clocks = unpacker.numbers(entries.length);
+        Numbers ticks = unpacker.numbers(entries.length);
+        long[] latestTicks = ticksBefore();
+        for (int row = 0, i = 0; i < entries.length; i++) {
+            for (; firsts[row] <= i; row++) {
+                latestTicks[spanOfRow[row]]++;
+            }
+            int clock = clocks.below(spans.size() + outsiders.length);
+            Tag tag = clock < spans.size()
+                    ? new Tag(spans.clock(clock), latestTicks[clock] - Series.unzigzag(ticks.next()))
+                    : new Tag(outsiders[clock - spans.size()], ticks.next());
+            Scope scope = scopes[scopeColumn.below(scopes.length)];
+            entries[i] = Replacements.checked(new Replaced(tag, scope.fields(), scope.presence()));
+        }
+        return entries;
+    }
+
+    private int[] readFirsts(Unpacker unpacker, int maxEntries) {
+        Numbers[] counts = new Numbers[layout.rowsOfShape.length];
+        Arrays.setAll(counts, shape -> unpacker.numbers(layout.rowsOfShape[shape]));
+        int[] firsts = new int[spanOfRow.length + 1];
+        for (int row = 0; row < spanOfRow.length; row++) {
+            firsts[row + 1] = firsts[row] + counts[layout.shapeOfRow[row]].below(maxEntries - firsts[row] + 1);
+        }
+        return firsts;
+    }
+
     private int placeOf(long clock, LongTable clockNumbers, Longs outsiders) {
         if (clockNumbers.get(clock) == 0) {
             outsiders.add(clock);
@@ -98,57 +141,5 @@ final class ReplacedColumns {
         long[] ticks = new long[spans.size()];
         Arrays.setAll(ticks, span -> spans.firstTick(span) - 1);
         return ticks;
-    }
-
-    /** Reads the columns that follow the count of entries, if that is not 0. */
-    final class Reader {
-        private final int[] firsts;
-        private final Replaced[] entries;
-        private final Scope[] scopes;
-        private final Numbers[] countsOfShape = new Numbers[layout.rowsOfShape.length];
-        private final Numbers scopeColumn;
-        private final long[] outsiders;
-        private final Numbers clocks;
-        private final Numbers ticks;
-        private final long[] latestTicks = ticksBefore();
-
-        Reader(Replacements into, Unpacker unpacker, Names names) {
-            firsts = into.firsts();
-            entries = into.entries();
-            scopes = new Scope[(int) unpacker.in.upTo(entries.length)];
-            for (int i = 0; i < scopes.length; i++) {
-                boolean presence = names.in.bool();
-                scopes[i] = new Scope(names.read(), presence);
-            }
-            Arrays.setAll(countsOfShape, shape -> unpacker.numbers(layout.rowsOfShape[shape]));
-            scopeColumn = unpacker.numbers(entries.length);
-            outsiders = new long[unpacker.in.count(Long.BYTES)];
-            Arrays.setAll(outsiders, _ -> unpacker.in.fixedLong());
-            clocks = unpacker.numbers(entries.length);
-            ticks = unpacker.numbers(entries.length);
-        }
-
-        void read(int fromRow, int toRow) {
-            int next = firsts[fromRow];
-            for (int row = fromRow; row < toRow; row++) {
-                latestTicks[spanOfRow[row]]++;
-                for (int left = countsOfShape[layout.shapeOfRow[row]].below(entries.length - next + 1);
-                        left > 0;
-                        left--) {
-                    entries[next++] = nextEntry();
-                }
-                firsts[row + 1] = next;
-            }
-            MalformedException.unless(toRow < spanOfRow.length || next == entries.length, "too few are replaced");
-        }
-
-        private Replaced nextEntry() {
-            int clock = clocks.below(spans.size() + outsiders.length);
-            Tag tag = clock < spans.size()
-                    ? new Tag(spans.clock(clock), latestTicks[clock] - Series.unzigzag(ticks.next()))
-                    : new Tag(outsiders[clock - spans.size()], ticks.next());
-            Scope scope = scopes[scopeColumn.below(scopes.length)];
-            return Replacements.checked(new Replaced(tag, scope.fields(), scope.presence()));
-        }
     }
 }

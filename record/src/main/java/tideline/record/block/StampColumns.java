@@ -3,25 +3,11 @@ package tideline.record.block;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 
-/** Each row's stamp, as a series of milliseconds and one of counters. An instance reads them. */
+/** Each row's stamp, as a series of milliseconds and one of counters. */
 final class StampColumns {
     private static final long COUNTER_MASK = (1L << Stamps.COUNTER_BITS) - 1;
 
-    final long[] stamps;
-    private final int[] spanOfRow;
-    private final long[] lastStamps;
-    private final Series millisColumn;
-    private final Series counters;
-    private long highest;
-
-    StampColumns(Tags tags, Unpacker unpacker) {
-        stamps = new long[tags.size()];
-        spanOfRow = tags.spanOfRow;
-        lastStamps = new long[tags.spans.size()];
-        Origins origins = Origins.untimed(lastStamps.length, spanOfRow);
-        millisColumn = new Series(stamps.length, origins, unpacker);
-        counters = new Series(stamps.length, origins, unpacker);
-    }
+    private StampColumns() {}
 
     static void write(long[] stamps, Tags tags, Packer packer) {
         long[] millis = new long[tags.size()];
@@ -39,21 +25,20 @@ final class StampColumns {
         Series.write(counters, rows, origins, packer);
     }
 
-    void read(int fromRow, int toRow) {
-        for (int row = fromRow; row < toRow; row++) {
-            int span = spanOfRow[row];
+    static long[] read(Tags tags, Unpacker unpacker) {
+        long[] stamps = new long[tags.size()];
+        Origins origins = Origins.untimed(tags.spans.size(), tags.spanOfRow);
+        Series millisColumn = new Series(stamps.length, origins, unpacker);
+        Series counters = new Series(stamps.length, origins, unpacker);
+        long[] lastStamps = new long[tags.spans.size()];
+        for (int row = 0; row < stamps.length; row++) {
+            int span = tags.spanOfRow[row];
             long millis = millisColumn.next(row);
             long counter = (counters.next(row) + leastStamp(millis, lastStamps[span])) & COUNTER_MASK;
-            long stamp = millis << Stamps.COUNTER_BITS | counter;
-            MalformedException.unless(Stamps.isLegal(stamp), "illegal stamp");
-            stamps[row] = stamp;
-            lastStamps[span] = stamp;
-            highest = Math.max(highest, stamp);
+            stamps[row] = lastStamps[span] = millis << Stamps.COUNTER_BITS | counter;
+            MalformedException.unless(Stamps.isLegal(stamps[row]), "illegal stamp");
         }
-    }
-
-    long highest() {
-        return highest;
+        return stamps;
     }
 
     /** What the stamp is unless another writer's pushed it up, so that the stored counter is nearly always 0. */

@@ -15,10 +15,18 @@ final class Tags {
     final int[] spanOfRow;
     private final int[] placeInSpan;
 
-    private Tags(Spans spans, int[] spanOfRow, int[] placeInSpan) {
+    /** There must be as many rows as ticks in the spans, so that if no span overflows then each is exactly filled. */
+    private Tags(Spans spans, int[] spanOfRow) {
         this.spans = spans;
         this.spanOfRow = spanOfRow;
-        this.placeInSpan = placeInSpan;
+        this.placeInSpan = new int[spanOfRow.length];
+        int[] seen = new int[spans.size()];
+        for (int row = 0; row < spanOfRow.length; row++) {
+            placeInSpan[row] = seen[spanOfRow[row]]++;
+        }
+        for (int span = 0; span < seen.length; span++) {
+            MalformedException.unless(seen[span] == length(spans, span), "rows do not match the spans");
+        }
     }
 
     int size() {
@@ -33,9 +41,8 @@ final class Tags {
         return spans.firstTick(spanOfRow[row]) + placeInSpan[row];
     }
 
-    /** Busy writers get the short codes. */
     void writeTo(Packer packer) {
-        int[] busiest = Ranking.of(lengthsOf(spans));
+        int[] busiest = busiestFirst(spans);
         int[] rankOfSpan = new int[busiest.length];
         for (int rank = 0; rank < busiest.length; rank++) {
             rankOfSpan[busiest[rank]] = rank;
@@ -47,39 +54,27 @@ final class Tags {
         Series.write(ranks, Origins.allRows(size()), Origins.unknown(spanOfRow), packer);
     }
 
-    private static int[] lengthsOf(Spans spans) {
-        int[] lengths = new int[spans.size()];
-        for (int span = 0; span < lengths.length; span++) {
-            lengths[span] = (int) (spans.lastTick(span) - spans.firstTick(span) + 1);
+    static Tags readFrom(Unpacker unpacker, Spans spans) {
+        int[] busiest = busiestFirst(spans);
+        int[] spanOfRow = new int[(int) spans.writeCount()];
+        Series ranks = new Series(spanOfRow.length, Origins.unknown(spanOfRow), unpacker);
+        for (int row = 0; row < spanOfRow.length; row++) {
+            spanOfRow[row] = busiest[Numbers.below(busiest.length, ranks.next(row))];
         }
-        return lengths;
+        return new Tags(spans, spanOfRow);
     }
 
-    static final class Reader {
-        final Tags tags;
-        private final int[] lengths;
-        private final int[] busiest;
-        private final int[] seen;
-        private final Series ranks;
-
-        Reader(Spans spans, Unpacker unpacker) {
-            int size = (int) spans.writeCount();
-            tags = new Tags(spans, new int[size], new int[size]);
-            lengths = lengthsOf(spans);
-            busiest = Ranking.of(lengths);
-            seen = new int[lengths.length];
-            ranks = new Series(size, Origins.unknown(tags.spanOfRow), unpacker);
+    /** The spans by falling magnitude of their length, which gives busy writers the short codes. */
+    private static int[] busiestFirst(Spans spans) {
+        int[] lengths = new int[spans.size()];
+        for (int span = 0; span < lengths.length; span++) {
+            lengths[span] = (int) length(spans, span);
         }
+        return Ranking.of(lengths);
+    }
 
-        /** There are as many rows as ticks in the spans, so if no span overflows then each is exactly filled. */
-        void read(int fromRow, int toRow) {
-            for (int row = fromRow; row < toRow; row++) {
-                int span = busiest[Numbers.below(busiest.length, ranks.next(row))];
-                MalformedException.unless(seen[span] < lengths[span], "rows do not match the spans");
-                tags.spanOfRow[row] = span;
-                tags.placeInSpan[row] = seen[span]++;
-            }
-        }
+    private static long length(Spans spans, int span) {
+        return spans.lastTick(span) - spans.firstTick(span) + 1;
     }
 
     /** Numbers clocks as they appear, and puts them in order at the end. */
@@ -89,14 +84,12 @@ final class Tags {
         private final Longs firstTicks = new Longs(4);
         private final int[] counts;
         private final int[] placeOfRow;
-        private final int[] placeInSpan;
         private int size;
 
         Builder(int capacity) {
             numbers = new LongTable(Math.min(capacity, 4_000));
             counts = new int[capacity];
             placeOfRow = new int[capacity];
-            placeInSpan = new int[capacity];
         }
 
         void add(long clock, long tick) {
@@ -107,8 +100,7 @@ final class Tags {
                 firstTicks.add(tick);
                 numbers.raise(clock, clocks.size());
             }
-            MalformedException.unless(tick == firstTicks.get(place) + counts[place], "ticks are not consecutive");
-            placeInSpan[size] = counts[place]++;
+            MalformedException.unless(tick == firstTicks.get(place) + counts[place]++, "ticks are not consecutive");
             placeOfRow[size++] = place;
         }
 
@@ -135,7 +127,7 @@ final class Tags {
             for (int row = 0; row < size; row++) {
                 spanOfRow[row] = spanOfPlace[placeOfRow[row]];
             }
-            return new Tags(spans, spanOfRow, placeInSpan);
+            return new Tags(spans, spanOfRow);
         }
     }
 }
