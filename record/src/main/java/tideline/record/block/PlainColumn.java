@@ -1,19 +1,20 @@
 package tideline.record.block;
 
-import tideline.clock.ByteReader;
+import tideline.clock.MalformedException;
 
 /** A column with no pattern that we know: its text is among the literals, and only the lengths are here. */
 final class PlainColumn extends TextColumn {
-    private final Content content;
-    private final ByteReader values;
-    private final Numbers lengths;
+    private final int[] lengths;
+    private int offset;
+    private int taken;
 
     PlainColumn(int count, Content content, TextReader reader) {
         super(reader);
-        int total = (int) reader.unpacker.in.upTo(reader.literals.remaining());
-        this.content = content;
-        this.values = new ByteReader(reader.literalText, reader.literals.skip(total), total);
-        this.lengths = reader.unpacker.numbers(count);
+        this.lengths = reader.unpacker.numbers(count).allBelow(Integer.MAX_VALUE);
+        this.offset = reader.literals.position();
+        for (int length : lengths) {
+            content.require(reader.literalText, reader.literals.skip(length), length);
+        }
     }
 
     static void write(long[] values, TextWriter writer) {
@@ -22,15 +23,13 @@ final class PlainColumn extends TextColumn {
             lengths[i] = Slices.length(values[i]);
             writer.literals.raw(writer.text, Slices.offset(values[i]), Slices.length(values[i]));
         }
-        writer.packer.out.varLong(Slices.totalLength(values));
         writer.packer.numbers(lengths);
     }
 
     @Override
     void append(int row) {
-        int length = lengths.below(Integer.MAX_VALUE);
-        int offset = values.skip(length);
-        content.require(out.literalText, offset, length);
-        out.append(out.literalText, Slices.of(offset, length));
+        MalformedException.unless(taken < lengths.length, "a column is too short");
+        out.append(out.literalText, Slices.of(offset, lengths[taken]));
+        offset += lengths[taken++];
     }
 }
