@@ -53,6 +53,10 @@ public final class ColumnWriter {
     /** One slice for each row. */
     public void texts(long[] slices) {
         textBytes += Slices.totalLength(slices);
-        texts.write(slices, Origins.allRows(slices.length));
+        Cells cells = new Cells(slices.length, texts);
+        for (int i = 0; i < slices.length; i++) {
+            cells.add(slices[i], i);
+        }
+        cells.write();
     }
 }

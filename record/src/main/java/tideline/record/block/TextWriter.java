@@ -1,5 +1,6 @@
 package tideline.record.block;
 
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 
 /**
@@ -35,19 +36,18 @@ final class TextWriter {
         this.literals = literals;
     }
 
-    void write(Cells cells) {
-        write(cells.slices(), cells.rows());
-    }
-
-    /** @param rows the row that each value comes from */
-    void write(long[] values, int[] rows) {
-        if (values.length < LEAST_TO_STYLE) {
+    /**
+     * @param rows the row that each value comes from
+     * @param templates of the values, or null if they are too few to style
+     */
+    void write(long[] values, int[] rows, @Nullable TemplateTable templates) {
+        if (templates == null) {
             PlainColumn.write(values, this);
             return;
         }
         boolean mayStyle = depth++ < MAX_DEPTH;
         boolean styled = mayStyle
-                && (TemplateColumn.tryWrite(values, rows, this)
+                && (templates.tryWrite(this)
                         || MixedColumn.tryWrite(values, rows, this)
                         || MemberColumn.tryWrite(values, rows, this)
                         || WordColumn.tryWrite(values, this));
