@@ -59,23 +59,26 @@ final class Body {
         StampColumns.write(batch.stamps, batch.tags, packer);
         new ReplacedColumns(batch.tags, layout).write(batch.replacements, packer, literals);
         TextWriter writer = new TextWriter(batch.text(), originsOf(batch.tags, batch.stamps), packer, literals);
-        ColumnSink[] sinks = new ColumnSink[layout.columns.size()];
+        Cells[] cells = cellsByColumn(batch);
         for (Column column : layout.columns) {
-            sinks[column.number] = column.holdsIds ? IdSink.of(column.size, writer) : new Cells(column.size, writer);
-        }
-        for (int row = 0; row < batch.size(); row++) {
-            addRow(batch, row, sinks);
-        }
-        for (ColumnSink sink : sinks) {
-            sink.write();
+            if (column.holdsIds) {
+                IdColumn.write(cells[column.number].slices(), cells[column.number].rows(), writer);
+            } else {
+                writer.write(cells[column.number]);
+            }
         }
     }
 
-    private static void addRow(Batch batch, int row, ColumnSink[] sinks) {
-        int cell = batch.layout.firstCells[row];
-        for (Column column : batch.layout.columnsOfShape[batch.shapeIndex(row)]) {
-            sinks[column.number].add(Slices.of(batch.offsets[cell], batch.lengthOf(cell++)), row);
+    private static Cells[] cellsByColumn(Batch batch) {
+        Layout layout = batch.layout;
+        Cells[] cells = new Cells[layout.columns.size()];
+        Arrays.setAll(cells, column -> new Cells(layout.columns.get(column).size));
+        for (int row = 0, cell = 0; row < batch.size(); row++) {
+            for (Column column : layout.columnsOfShape[layout.shapeOfRow[row]]) {
+                cells[column.number].add(Slices.of(batch.offsets[cell], batch.lengthOf(cell++)), row);
+            }
         }
+        return cells;
     }
 
     private static Origins originsOf(Tags tags, long[] stamps) {

@@ -53,10 +53,6 @@ public final class ColumnWriter {
     /** One slice for each row. */
     public void texts(long[] slices) {
         textBytes += Slices.totalLength(slices);
-        Cells cells = new Cells(slices.length, texts);
-        for (int i = 0; i < slices.length; i++) {
-            cells.add(slices[i], i);
-        }
-        cells.write();
+        texts.write(slices, Origins.allRows(slices.length));
     }
 }

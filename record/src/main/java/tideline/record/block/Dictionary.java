@@ -2,26 +2,24 @@ package tideline.record.block;
 
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Numbers the distinct slices of one array of text, in order of first appearance. */
+/** Numbers the distinct slices of one text, in order of first appearance. */
 final class Dictionary {
     /** So that no client can choose ids that collide. The numbering, and so a block's bytes, do not depend on it. */
     private static final long SALT = ThreadLocalRandom.current().nextLong();
 
-    private final byte[] text;
     private final Longs entries;
 
     /** Open addressing. A slot is 0, or a hash above its entry's number plus one. */
     private long[] slots;
 
-    Dictionary(byte[] text, int expectedSize) {
-        this.text = text;
+    Dictionary(int expectedSize) {
         this.entries = new Longs(expectedSize);
         this.slots = new long[4 * Integer.highestOneBit(expectedSize + 1)];
     }
 
     /** The slice's number, which is the dictionary's former size if it is new. */
-    int add(long slice) {
-        int hash = Long.hashCode(hash(0, text, slice));
+    int add(byte[] text, long slice) {
+        int hash = hash(text, slice);
         int mask = slots.length - 1;
         int at = hash & mask;
         for (; slots[at] != 0; at = (at + 1) & mask) {
@@ -50,17 +48,13 @@ final class Dictionary {
         return entries.toArray();
     }
 
-    /** Of a slice, after whatever gave the hash so far. */
-    static long hash(long soFar, byte[] text, long slice) {
-        long hash = mix(soFar + SALT + Slices.length(slice));
+    private static int hash(byte[] text, long slice) {
+        long hash = SALT + Slices.length(slice);
         for (int at = 0; at < Slices.length(slice); at += Long.BYTES) {
-            hash = mix(hash ^ Slices.word(text, slice, at));
+            long mixed = hash ^ Slices.word(text, slice, at);
+            hash = Math.unsignedMultiplyHigh(mixed, 0x9E3779B97F4A7C15L) ^ (mixed * 0x9E3779B97F4A7C15L);
         }
-        return hash;
-    }
-
-    private static long mix(long bits) {
-        return Math.unsignedMultiplyHigh(bits, 0x9E3779B97F4A7C15L) ^ (bits * 0x9E3779B97F4A7C15L);
+        return (int) (hash ^ hash >>> 32);
     }
 
     private void grow() {

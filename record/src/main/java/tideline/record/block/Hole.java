@@ -39,8 +39,12 @@ final class Hole extends TextColumn {
         return (character & 0xff) >= (INSTANT & 0xff);
     }
 
-    static boolean isHex(byte mark) {
-        return mark == LOWER_HEX || mark == UPPER_HEX;
+    static boolean hasMark(byte[] text, long slice) {
+        long found = 0;
+        for (int at = 0; at < Slices.length(slice); at += Long.BYTES) {
+            found |= Slices.matches(Slices.word(text, slice, at) | 3 * Slices.LOW_BITS, (char) 0xff);
+        }
+        return found != 0;
     }
 
     /**

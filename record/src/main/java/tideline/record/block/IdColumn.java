@@ -12,15 +12,15 @@ import tideline.clock.MalformedException;
  */
 final class IdColumn extends TextColumn {
     /** The successor of the end of the writer's run. */
-    static final int CONTINUES_RUN = 0;
+    private static final int CONTINUES_RUN = 0;
 
     /** The successor of the last new id that the writer brought. */
-    static final int STARTS_RUN = 1;
+    private static final int STARTS_RUN = 1;
 
-    static final int NEW = 2;
+    private static final int NEW = 2;
 
     /** This and all higher codes: the first new id again, the second, and so on. */
-    static final int REPEATS = 3;
+    private static final int REPEATS = 3;
 
     private final Origins origins;
     private final int suffix;
@@ -44,6 +44,37 @@ final class IdColumn extends TextColumn {
 
     static TextColumn open(int count, TextReader reader) {
         return count < TextWriter.LEAST_TO_STYLE ? reader.open(count, Content.UTF8) : new IdColumn(count, reader);
+    }
+
+    static void write(long[] ids, int[] rows, TextWriter writer) {
+        if (ids.length < TextWriter.LEAST_TO_STYLE) {
+            writer.write(ids, rows);
+            return;
+        }
+        int suffix = suffixOf(ids, writer.text);
+        long[] predecessors = new long[2 * writer.origins.slotsFor(ids.length)];
+        Dictionary known = new Dictionary(ids.length / 2);
+        Cells newIds = new Cells(ids.length / 2);
+        long[] codes = new long[ids.length];
+        for (int i = 0; i < ids.length; i++) {
+            int slot = 2 * writer.origins.slotOf(rows[i], predecessors.length / 2);
+            boolean continues = follows(ids[i], predecessors[slot + CONTINUES_RUN], suffix, writer.text);
+            if (continues || follows(ids[i], predecessors[slot + STARTS_RUN], suffix, writer.text)) {
+                codes[i] = continues ? CONTINUES_RUN : STARTS_RUN;
+                predecessors[slot + CONTINUES_RUN] = ids[i];
+                continue;
+            }
+            int number = known.add(writer.text, ids[i]);
+            codes[i] = number < newIds.size() ? REPEATS + number : NEW;
+            if (codes[i] == NEW) {
+                newIds.add(ids[i], rows[i]);
+                predecessors[slot + STARTS_RUN] = ids[i];
+            }
+        }
+        writer.packer.out.oneByte(suffix);
+        writer.packer.numbers(codes);
+        writer.packer.out.varLong(newIds.size());
+        writer.write(newIds);
     }
 
     @Override
@@ -80,7 +111,41 @@ final class IdColumn extends TextColumn {
         return out.sliceFrom(start);
     }
 
-    static boolean staysAscii(byte beforeAdding) {
+    private static boolean staysAscii(byte beforeAdding) {
         return beforeAdding >= 0 && beforeAdding < Byte.MAX_VALUE;
+    }
+
+    /** The fewest bytes after the last digit among the first few ids, or 0 if one of them has no digit. */
+    private static int suffixOf(long[] ids, byte[] text) {
+        int fewest = 0xff;
+        for (int i = 0; i < Math.min(ids.length, 16); i++) {
+            int end = Slices.end(ids[i]);
+            while (end > Slices.offset(ids[i]) && !Syntax.isDigit(text[end - 1])) {
+                end--;
+            }
+            fewest = Math.min(fewest, end > Slices.offset(ids[i]) ? Slices.end(ids[i]) - end : 0);
+        }
+        return fewest;
+    }
+
+    private static boolean follows(long id, long earlier, int suffix, byte[] text) {
+        int last = Slices.length(id) - 1 - suffix;
+        if (Slices.length(id) != Slices.length(earlier) || last < 0) {
+            return false;
+        }
+        int now = Slices.offset(id);
+        int before = Slices.offset(earlier);
+        for (; last > 0 && text[before + last] == '9'; last--) {
+            if (text[now + last] != '0') {
+                return false;
+            }
+        }
+        return text[now + last] == text[before + last] + 1
+                && staysAscii(text[before + last])
+                && Slices.equal(text, Slices.of(now, last), Slices.of(before, last))
+                && Slices.equal(
+                        text,
+                        Slices.of(Slices.end(id) - suffix, suffix),
+                        Slices.of(Slices.end(earlier) - suffix, suffix));
     }
 }

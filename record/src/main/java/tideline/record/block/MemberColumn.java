@@ -39,7 +39,7 @@ final class MemberColumn extends TextColumn {
 
     /** Writes nothing, and returns false, unless all are objects or all are arrays, with few labels among them. */
     static boolean tryWrite(long[] values, int[] rows, TextWriter writer) {
-        Splitter splitter = new Splitter(writer, writer.text[Slices.offset(values[0])]);
+        Splitter splitter = new Splitter(writer.text, writer.text[Slices.offset(values[0])]);
         long[] memberCounts = new long[values.length];
         for (int i = 0; i < values.length; i++) {
             long before = splitter.labelOfMember.size();
@@ -60,7 +60,7 @@ final class MemberColumn extends TextColumn {
         for (int label = 0; label < labels; label++) {
             writer.literal(writer.text, splitter.labels.entry(label));
             writer.packer.out.varLong(splitter.columns.get(label).size());
-            splitter.columns.get(label).write();
+            writer.write(splitter.columns.get(label));
         }
         return true;
     }
@@ -95,18 +95,16 @@ final class MemberColumn extends TextColumn {
 
     /** Cuts values at their outermost commas and colons. Whatever the bytes, the pieces add up to them again. */
     private static final class Splitter {
-        final TextWriter writer;
         final byte[] text;
         final byte opener;
         final Dictionary labels;
         final Longs labelOfMember = new Longs(0);
         final List<Cells> columns = new ArrayList<>();
 
-        Splitter(TextWriter writer, byte opener) {
-            this.writer = writer;
-            this.text = writer.text;
+        Splitter(byte[] text, byte opener) {
+            this.text = text;
             this.opener = opener;
-            this.labels = new Dictionary(text, 8);
+            this.labels = new Dictionary(8);
         }
 
         boolean split(long value, int row) {
@@ -128,9 +126,9 @@ final class MemberColumn extends TextColumn {
         }
 
         private void add(long label, long value, int row) {
-            int number = labels.add(label);
+            int number = labels.add(text, label);
             if (number == columns.size()) {
-                columns.add(new Cells(0, writer));
+                columns.add(new Cells(0));
             }
             labelOfMember.add(number);
             columns.get(number).add(value, row);

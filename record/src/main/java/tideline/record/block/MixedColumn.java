@@ -37,15 +37,14 @@ final class MixedColumn extends TextColumn {
         if (sizes[kinds[0]] == values.length || !writer.begin(TextWriter.Style.MIXED, KINDS, values.length)) {
             return false;
         }
-        Cells[] columns = new Cells[KINDS];
-        Arrays.setAll(columns, kind -> new Cells(sizes[kind], writer));
+        Cells[] columns = Arrays.stream(sizes).mapToObj(Cells::new).toArray(Cells[]::new);
         for (int i = 0; i < values.length; i++) {
             columns[kinds[i]].add(values[i], rows[i]);
         }
         writer.packer.numbers(kinds);
         for (Cells column : columns) {
             writer.packer.out.varLong(column.size());
-            column.write();
+            writer.write(column);
         }
         return true;
     }

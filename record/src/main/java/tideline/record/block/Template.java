@@ -76,7 +76,7 @@ final class Template extends TextColumn {
         return false;
     }
 
-    static int nextMark(byte[] text, int from, int end) {
+    private static int nextMark(byte[] text, int from, int end) {
         int at = from;
         while (at < end && !Hole.isMark(text[at])) {
             at++;
@@ -85,7 +85,7 @@ final class Template extends TextColumn {
     }
 
     private static int marksOfHole(byte[] text, int at, int end) {
-        boolean hex = Hole.isHex(text[at]);
+        boolean hex = text[at] == Hole.LOWER_HEX || text[at] == Hole.UPPER_HEX;
         int marks = 1;
         while (hex && marks < Hole.MAX_HEX_WIDTH && at + marks < end && text[at + marks] == text[at]) {
             marks++;

@@ -24,62 +24,73 @@ final class TemplateCutter {
         KINDS['-'] = DASH;
     }
 
-    /** The last value's template, and for each hole its number, and its width, negated if it has leading zeros. */
-    final Cut template;
+    /** The templates that were kept, end to end, followed by the last one cut. */
+    byte[] templateText = new byte[64];
+
+    /** For each hole of the last value: its mark, its number, and its width, negated if it has leading zeros. */
+    final byte[] marks = new byte[MAX_HOLES];
 
     final long[] numbers = new long[MAX_HOLES];
     final byte[] widths = new byte[MAX_HOLES];
+    int holeCount;
 
     private final byte[] text;
+    private int keptEnd;
+    private int cutEnd;
 
-    /** Where the text after the last hole begins. */
+    /** Where the text begins that is not yet in the template. */
     private int uncut;
-
-    private boolean full;
 
     TemplateCutter(byte[] text) {
         this.text = text;
-        this.template = new Cut(text, MAX_HOLES);
     }
 
-    /** False if the value has too many holes. */
+    /** False if the value has too many holes, or is not text and has a byte that marks one. */
     boolean cut(long value) {
         int end = Slices.end(value);
-        uncut = Slices.offset(value);
-        full = false;
-        template.clear();
-        while (uncut < end && !full) {
-            int digit = Syntax.isDigit(text[uncut]) ? uncut : Digits.start(text, uncut, end);
-            if (digit == end) {
-                break;
-            }
-            cutAt(digit, end);
+        if (templateText.length - keptEnd < Slices.length(value) + Slices.SLACK) {
+            templateText = Arrays.copyOf(templateText, 2 * (keptEnd + Slices.length(value) + Slices.SLACK));
         }
-        template.finish(Slices.of(uncut, end - uncut));
-        return !full;
+        cutEnd = keptEnd;
+        holeCount = 0;
+        uncut = Slices.offset(value);
+        while (uncut < end && holeCount <= MAX_HOLES) {
+            int digit = Digits.start(text, uncut, end);
+            if (digit == end) {
+                copyUpTo(end);
+            } else {
+                cutAt(digit, end);
+            }
+        }
+        return holeCount <= MAX_HOLES && !Hole.hasMark(text, value);
+    }
+
+    long template() {
+        return Slices.of(keptEnd, cutEnd - keptEnd);
+    }
+
+    void keepTemplate() {
+        keptEnd = cutEnd;
     }
 
     private void cutAt(int digit, int end) {
         int after = Digits.end(text, digit, Math.min(end, digit + Digits.MAX_WIDTH));
-        if (end - uncut < Instants.LENGTH || !cutLonger(digit, after, end)) {
-            cutDecimal(digit, after - digit);
+        boolean mayBeMore =
+                end - uncut >= Instants.LENGTH && (kindAt(after) != 0 || kindAt(Math.max(uncut, digit - 1)) > DASH);
+        if (!mayBeMore || !(cutInstant(digit, end) || cutHexRun(digit, end))) {
+            int width = after - digit;
+            copyUpTo(digit);
+            addHole(Hole.DECIMAL, Digits.parse(text, digit, width), width > 1 && text[digit] == '0' ? -width : width);
+            uncut = after;
         }
-    }
-
-    private boolean cutLonger(int digit, int after, int end) {
-        boolean mayGoOn = kindAt(after) != 0 || kindAt(Math.max(uncut, digit - 1)) > DASH;
-        return mayGoOn && (cutInstant(digit, end) || cutHexRun(digit, end));
-    }
-
-    private void cutDecimal(int start, int width) {
-        int signedWidth = width > 1 && text[start] == '0' ? -width : width;
-        addHole(start, Hole.DECIMAL, Digits.parse(text, start, width), signedWidth);
     }
 
     private boolean cutInstant(int start, int end) {
         long millis = Instants.parse(text, start, end);
         if (millis >= 0) {
-            addHole(start, Hole.INSTANT, millis, Instants.LENGTH);
+            copyUpTo(start);
+            addHole(Hole.INSTANT, millis, 0);
+            uncut += Instants.LENGTH;
         }
         return millis >= 0;
     }
@@ -99,32 +110,45 @@ final class TemplateCutter {
         if (end - start < LEAST_HEX_RUN || (letters != LOWER && letters != UPPER)) {
             return false;
         }
-        for (int at = start; at < end; ) {
-            at = text[at] == '-' ? at + 1 : cutHex(letters == LOWER ? Hole.LOWER_HEX : Hole.UPPER_HEX, at, end);
+        copyUpTo(start);
+        while (uncut < end) {
+            if (text[uncut] == '-') {
+                copyUpTo(uncut + 1);
+            } else {
+                cutHex(letters == LOWER ? Hole.LOWER_HEX : Hole.UPPER_HEX, end);
+            }
         }
         return true;
     }
 
-    /** Returns where the hole ends. */
-    private int cutHex(byte mark, int start, int limit) {
-        long word = (long) Slices.WORDS.get(text, start);
-        int width = Math.min(limit - start, Long.numberOfTrailingZeros(Slices.matches(word, '-')) >>> 3);
-        addHole(start, mark, Digits.parseHex(word, width), width);
-        return uncut;
+    private void cutHex(byte mark, int end) {
+        long word = (long) Slices.WORDS.get(text, uncut);
+        int width = Math.min(end - uncut, Long.numberOfTrailingZeros(Slices.matches(word, '-')) >>> 3);
+        Slices.WORDS.set(templateText, cutEnd, (mark & 0xffL) * Slices.LOW_BITS);
+        addHole(mark, Digits.parseHex(word, width), width);
+        cutEnd += width - 1;
+        uncut += width;
     }
 
     private int kindAt(int at) {
         return KINDS[text[at] & 0xff];
     }
 
-    private void addHole(int start, byte mark, long number, int signedWidth) {
-        int hole = template.holeCount();
-        full = hole == MAX_HOLES;
-        if (!full) {
-            numbers[hole] = number;
-            widths[hole] = (byte) signedWidth;
-            template.addHole(Slices.of(uncut, start - uncut), mark, Hole.isHex(mark) ? signedWidth : 1);
+    private void copyUpTo(int end) {
+        if (end > uncut) {
+            Slices.copy(text, Slices.of(uncut, end - uncut), templateText, cutEnd);
+            cutEnd += end - uncut;
+            uncut = end;
         }
-        uncut = start + Math.abs(signedWidth);
+    }
+
+    private void addHole(byte mark, long number, int width) {
+        templateText[cutEnd++] = mark;
+        if (holeCount < MAX_HOLES) {
+            marks[holeCount] = mark;
+            numbers[holeCount] = number;
+            widths[holeCount] = (byte) width;
+        }
+        holeCount++;
     }
 }

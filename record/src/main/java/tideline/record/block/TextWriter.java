@@ -1,6 +1,5 @@
 package tideline.record.block;
 
-import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 
 /**
@@ -36,18 +35,19 @@ final class TextWriter {
         this.literals = literals;
     }
 
-    /**
-     * @param rows the row that each value comes from
-     * @param templates of the values, or null if they are too few to style
-     */
-    void write(long[] values, int[] rows, @Nullable TemplateTable templates) {
-        if (templates == null) {
+    void write(Cells cells) {
+        write(cells.slices(), cells.rows());
+    }
+
+    /** @param rows the row that each value comes from */
+    void write(long[] values, int[] rows) {
+        if (values.length < LEAST_TO_STYLE) {
             PlainColumn.write(values, this);
             return;
         }
         boolean mayStyle = depth++ < MAX_DEPTH;
         boolean styled = mayStyle
-                && (templates.tryWrite(this)
+                && (TemplateColumn.tryWrite(values, rows, this)
                         || MixedColumn.tryWrite(values, rows, this)
                         || MemberColumn.tryWrite(values, rows, this)
                         || WordColumn.tryWrite(values, this));

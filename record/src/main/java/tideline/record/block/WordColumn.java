@@ -41,7 +41,7 @@ final class WordColumn extends TextColumn {
     /** Writes nothing, and returns false, unless all are strings, and zstd alone would do worse. */
     static boolean tryWrite(long[] values, TextWriter writer) {
         long totalLength = Slices.totalLength(values);
-        Dictionary vocabulary = new Dictionary(writer.text, (int) Math.min(totalLength / 12, 4_000));
+        Dictionary vocabulary = new Dictionary((int) Math.min(totalLength / 12, 4_000));
         Longs words = new Longs((int) (totalLength / 7));
         long[] wordCounts = new long[values.length];
         for (int i = 0; i < values.length; i++) {
@@ -130,7 +130,7 @@ final class WordColumn extends TextColumn {
         int last = Slices.end(string) - 1;
         for (int start = Slices.offset(string) + 1, end; start <= last; start = end + 1) {
             end = nextSpace(text, start, last);
-            words.add(vocabulary.add(Slices.of(start, end - start)));
+            words.add(vocabulary.add(text, Slices.of(start, end - start)));
         }
         return words.size() - before;
     }
