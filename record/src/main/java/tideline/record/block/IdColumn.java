@@ -57,6 +57,7 @@ final class IdColumn extends TextColumn {
         Cells newIds = new Cells(ids.length / 2);
         long[] codes = new long[ids.length];
         for (int i = 0; i < ids.length; i++) {
+            writer.fetchAhead(ids, i);
             int slot = 2 * writer.origins.slotOf(rows[i], predecessors.length / 2);
             boolean continues = follows(ids[i], predecessors[slot + CONTINUES_RUN], suffix, writer.text);
             if (continues || follows(ids[i], predecessors[slot + STARTS_RUN], suffix, writer.text)) {

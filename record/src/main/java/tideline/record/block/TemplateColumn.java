@@ -45,6 +45,7 @@ final class TemplateColumn extends TextColumn {
         TemplateTable table = new TemplateTable(writer.text, values.length);
         long[] templateOfValue = new long[values.length];
         for (int i = 0; i < values.length; i++) {
+            writer.fetchAhead(values, i);
             int known = table.size();
             templateOfValue[i] = table.add(values[i], rows[i]);
             if (templateOfValue[i] < 0 || (table.size() > known && hasTooMany(table, i + 1, values.length))) {

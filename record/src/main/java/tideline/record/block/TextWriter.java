@@ -21,12 +21,17 @@ final class TextWriter {
     /** How many columns a column may lie within. */
     static final int MAX_DEPTH = 8;
 
+    private static final int FETCHED_AT_ONCE = 64;
+
     final byte[] text;
     final Packer packer;
     final ByteWriter literals;
     Origins origins;
     private final Allowance allowance = new Allowance();
     private int depth;
+
+    /** Never read. It keeps the compiler from dropping {@link #fetchAhead}. */
+    int fetched;
 
     TextWriter(byte[] text, Origins origins, Packer packer, ByteWriter literals) {
         this.text = text;
@@ -65,6 +70,20 @@ final class TextWriter {
             packer.out.oneByte(style.ordinal());
         }
         return allowed;
+    }
+
+    /**
+     * For each step of a loop over a column. Its values lie far apart in the text, and memory that is asked for many at
+     * once delivers them in the time of a few.
+     */
+    void fetchAhead(long[] values, int place) {
+        if (place % FETCHED_AT_ONCE == 0) {
+            int sum = 0;
+            for (int i = place; i < Math.min(values.length, place + FETCHED_AT_ONCE); i++) {
+                sum += text[Slices.offset(values[i])];
+            }
+            fetched += sum;
+        }
     }
 
     void literal(byte[] source, long slice) {

@@ -45,6 +45,7 @@ final class WordColumn extends TextColumn {
         Longs words = new Longs((int) (totalLength / 7));
         long[] wordCounts = new long[values.length];
         for (int i = 0; i < values.length; i++) {
+            writer.fetchAhead(values, i);
             if (!isQuoted(writer.text, values[i])) {
                 return false;
             }
