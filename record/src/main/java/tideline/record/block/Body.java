@@ -62,7 +62,7 @@ final class Body {
         Cells[] cells = cellsByColumn(batch);
         for (Column column : layout.columns) {
             if (column.holdsIds) {
-                IdColumn.write(cells[column.number].slices(), cells[column.number].rows(), writer);
+                IdWriter.write(cells[column.number], writer);
             } else {
                 writer.write(cells[column.number]);
             }

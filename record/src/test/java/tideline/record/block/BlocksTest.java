@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.record.block.RoundTripTest.assertHold;
 
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,8 +45,12 @@ class BlocksTest {
 
     @Test
     void largeBodiesMakeBlocksThatASlowLinkCanStillCarry() {
-        List<Block> blocks = assertSurvive(10, i -> List.of(Field.of("text", '"' + (i + " ").repeat(500_000) + '"')));
-        assertTrue(blocks.stream().allMatch(block -> block.rawBytes() < 5 << 20), blocks::toString);
+        List<Block> blocks = assertSurvive(10, i -> {
+            byte[] noise = new byte[750_000];
+            new Random(i).nextBytes(noise);
+            return List.of(Field.of("text", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        });
+        assertTrue(blocks.stream().allMatch(block -> block.bytes().length <= 3 << 20), blocks::toString);
     }
 
     @Test

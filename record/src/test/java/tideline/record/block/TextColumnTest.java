@@ -36,6 +36,12 @@ class TextColumnTest {
     }
 
     @Test
+    void aRareChoiceCostsWellUnderABit() {
+        List<String> flags = IntStream.range(0, ROWS).mapToObj(_ -> "" + (random.nextInt(20) == 0)).toList();
+        assertTrue(8 * pack(flags).length < ROWS / 2);
+    }
+
+    @Test
     void sequencesCostTheirJitter() {
         assertBitsEach(4, row -> Long.toString(1_800_000_000_000L + 1_000L * row + random.nextInt(4)));
     }
