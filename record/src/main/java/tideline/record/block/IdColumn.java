@@ -1,7 +1,6 @@
 package tideline.record.block;
 
 import tideline.clock.MalformedException;
-import tideline.record.Key;
 
 /**
  * The ids of one collection. Records are popular, or are visited in order, or are new to the block, so each id gets a
@@ -24,24 +23,23 @@ final class IdColumn extends TextColumn {
     static final int REPEATS = 3;
 
     private final Origins origins;
+    private final int suffix;
     private final Numbers codes;
     private final TextColumn newColumn;
     private final long[] newIds;
     private int newCount;
 
-    /** For each slot of {@link Origins}. */
-    private final long[] lastNewIds;
-
-    private final Runs runs;
+    /** For each slot of {@link Origins}, the two ids that its writer's next may be the successor of, by code. */
+    private final long[] predecessors;
 
     private IdColumn(int count, TextReader reader) {
         super(reader);
         origins = reader.origins;
-        lastNewIds = new long[origins.slotsFor(count)];
-        runs = new Runs(lastNewIds.length, reader.unpacker.in.oneByte(), (int) reader.unpacker.in.upTo(Key.MAX_ID_BYTES));
+        suffix = reader.unpacker.in.oneByte();
         codes = reader.unpacker.numbers(count);
         newIds = new long[(int) reader.unpacker.in.upTo(count)];
         newColumn = reader.open(newIds.length, Content.UTF8);
+        predecessors = new long[2 * origins.slotsFor(count)];
     }
 
     static TextColumn open(int count, TextReader reader) {
@@ -51,14 +49,11 @@ final class IdColumn extends TextColumn {
     @Override
     void append(int row) {
         int code = codes.below(REPEATS + newCount);
-        int slot = origins.slotOf(row, lastNewIds.length);
+        int slot = 2 * origins.slotOf(row, predecessors.length >> 1);
         if (code < NEW) {
-            if (code == STARTS_RUN) {
-                runs.startAfter(out.text, lastNewIds[slot], slot);
-            }
-            runs.appendNext(slot, out);
+            predecessors[slot + CONTINUES_RUN] = appendSuccessor(predecessors[slot + code]);
         } else if (code == NEW) {
-            lastNewIds[slot] = appendNew(row);
+            predecessors[slot + STARTS_RUN] = appendNew(row);
         } else {
             out.append(out.text, newIds[code - REPEATS]);
         }
@@ -70,5 +65,22 @@ final class IdColumn extends TextColumn {
         newColumn.append(row);
         newIds[newCount] = out.sliceFrom(start);
         return newIds[newCount++];
+    }
+
+    private long appendSuccessor(long id) {
+        MalformedException.unless(Slices.length(id) > suffix, "an id follows none");
+        byte[] text = out.text;
+        int start = out.end();
+        out.append(text, id);
+        int last = out.end() - 1 - suffix;
+        for (; last > start && text[last] == '9'; last--) {
+            text[last] = '0';
+        }
+        MalformedException.unless(staysAscii(text[last]++), "an id has no successor");
+        return out.sliceFrom(start);
+    }
+
+    static boolean staysAscii(byte beforeAdding) {
+        return beforeAdding >= 0 && beforeAdding < Byte.MAX_VALUE;
     }
 }

@@ -21,7 +21,6 @@ final class IdWriter {
     private final byte[] tails;
 
     private final int suffix;
-    private int longestSuccessor;
 
     private IdWriter(long[] ids, TextWriter writer) {
         this.writer = writer;
@@ -47,7 +46,7 @@ final class IdWriter {
             writer.fetchAhead(ids, i);
             codes[i] = codeOf(ids[i], rows[i]);
         }
-        writer.packer.out.oneByte(suffix).varLong(longestSuccessor);
+        writer.packer.out.oneByte(suffix);
         writer.packer.numbers(codes);
         writer.packer.out.varLong(newIds.size());
         writer.write(newIds);
@@ -63,9 +62,6 @@ final class IdWriter {
             int remembered = slot + (code == NEW ? STARTS_RUN : CONTINUES_RUN);
             predecessors[remembered] = id;
             tails[remembered] = tail;
-        }
-        if (code == STARTS_RUN) {
-            longestSuccessor = Math.max(longestSuccessor, Slices.length(id));
         }
         return code;
     }
@@ -114,7 +110,7 @@ final class IdWriter {
             }
         }
         return text[now + last] == text[before + last] + 1
-                && Runs.staysAscii(text[before + last])
+                && IdColumn.staysAscii(text[before + last])
                 && Slices.equal(text, Slices.of(now, last), Slices.of(before, last))
                 && Slices.equal(text, suffixIn(id), suffixIn(earlier));
     }

@@ -37,7 +37,9 @@ class TextColumnTest {
 
     @Test
     void aRareChoiceCostsWellUnderABit() {
-        List<String> flags = IntStream.range(0, ROWS).mapToObj(_ -> "" + (random.nextInt(20) == 0)).toList();
+        List<String> flags = IntStream.range(0, ROWS)
+                .mapToObj(_ -> "" + (random.nextInt(20) == 0))
+                .toList();
         assertTrue(8 * pack(flags).length < ROWS / 2);
     }
 
