@@ -21,7 +21,7 @@ final class Tuning implements AutoCloseable {
 
     Tuning() {
         int cores = Runtime.getRuntime().availableProcessors();
-        cache = new LRUCache(32 * MIB, 2);
+        cache = new LRUCache(128 * MIB, 2);
         filter = new BloomFilter(10);
         options = withOptionsThatJavaLacks()
                 .setCreateIfMissing(true)
