@@ -39,6 +39,10 @@ All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 s
 | forks, and forks joined | 107,919; 57,681 |
 | power cuts inside a disk operation; failed fsyncs; writes refused | 196,047; 227,040; 192,686 |
 
+**After the fixes for those**, with every disk fault allowed and every run asked to recover under load, 8,998 of 9,000 fresh seeds on d1d1808 were clean.
+In the other two (22325845121, 22325846746) a backlog was still being sent after a minute of load. This time the link was full: the smallest
+socket buffer and the longest delay let through eight messages a second, each of one small block. We have left them unexcused.
+
 An earlier run (9ee0c6d) was stopped after some 63,000 seeds. Five failed in the first two ways. Two more missed the 60 s because
 slow readers kept their admission slots, which is fixed.
 
