@@ -12,8 +12,8 @@ import tideline.clock.MalformedException;
  * then so is any other made of its words.
  */
 final class WordColumn extends TextColumn {
-    /** Where each word begins in the literals, and where one more would. */
-    private final int[] starts;
+    /** Slices of the literals, each with a space at its end. */
+    private final long[] words;
 
     private final int recurring;
     private final Numbers wordCounts;
@@ -24,15 +24,17 @@ final class WordColumn extends TextColumn {
         super(reader);
         int total = reader.count();
         reader.spend(1, total);
-        starts = new int[1 + (int) reader.unpacker.in.upTo(total)];
-        recurring = nextSingle = (int) reader.unpacker.in.upTo(starts.length - 1);
+        words = new long[(int) reader.unpacker.in.upTo(total)];
+        recurring = nextSingle = (int) reader.unpacker.in.upTo(words.length);
         long vocabulary = reader.literal();
         MalformedException.unless(isQuoted(reader.literalText, vocabulary), "the vocabulary is not a string");
         content.require(reader.literalText, Slices.offset(vocabulary), Slices.length(vocabulary));
-        starts[0] = Slices.offset(vocabulary) + 1;
-        for (int word = 1; word < starts.length; word++) {
-            MalformedException.unless(starts[word - 1] < Slices.end(vocabulary), "too few words");
-            starts[word] = nextSpace(reader.literalText, starts[word - 1], Slices.end(vocabulary) - 1) + 1;
+        int last = Slices.end(vocabulary) - 1;
+        reader.literalText[last] = ' ';
+        for (int word = 0, start = Slices.offset(vocabulary) + 1; word < words.length; word++) {
+            MalformedException.unless(start <= last, "too few words");
+            words[word] = Slices.of(start, nextSpace(reader.literalText, start, last) + 1 - start);
+            start = Slices.end(words[word]);
         }
         wordCounts = reader.unpacker.numbers(count);
         codes = reader.unpacker.numbers(total);
@@ -73,21 +75,27 @@ final class WordColumn extends TextColumn {
         out.append('"');
         int count = wordCounts.below(Integer.MAX_VALUE);
         MalformedException.unless(count > 0, "a string has no words");
+        byte[] literals = out.literalText;
+        byte[] text = out.text;
+        int at = out.end();
         for (int i = 0; i < count; i++) {
-            appendWord();
+            long word = nextWord();
+            MalformedException.unless(Slices.length(word) <= text.length - Slices.SLACK - at, "too much text");
+            Slices.copy(literals, word, text, at);
+            at += Slices.length(word);
         }
-        out.text[out.end() - 1] = '"';
+        out.claim(at - out.end());
+        text[at - 1] = '"';
     }
 
-    /** With a space after it. */
-    private void appendWord() {
+    /** With the space after it. */
+    private long nextWord() {
         int code = codes.below(recurring + 1);
         int isSingle = (code - 1) >>> 31;
-        int word = code - 1 + isSingle * (nextSingle + 1);
+        int word = code - 1 + (-isSingle & (nextSingle + 1));
         nextSingle += isSingle;
-        MalformedException.unless(word < starts.length - 1, "too few words");
-        out.append(out.literalText, Slices.of(starts[word], starts[word + 1] - starts[word]));
-        out.text[out.end() - 1] = ' ';
+        MalformedException.unless(word < words.length, "too few words");
+        return words[word];
     }
 
     /** Returns the code of each word. */
