@@ -96,6 +96,11 @@ public final class ByteWriter {
         return Arrays.copyOf(bytes, size);
     }
 
+    /** Takes back all that was written since it had this size. */
+    public void truncate(int earlierSize) {
+        size = earlierSize;
+    }
+
     public void clear() {
         size = 0;
     }

@@ -53,11 +53,12 @@ final class Body {
 
     private static void writeColumns(Batch batch, Packer packer, ByteWriter literals) {
         Layout layout = batch.layout;
-        literals.list(layout.shapes, Shape::writeTo);
+        Names.Writer names = new Names.Writer(literals.varLong(layout.shapes.size()));
+        layout.shapes.forEach(shape -> shape.writeTo(names));
         packer.numbers(layout.shapeOfRow);
         batch.tags.writeTo(packer);
         StampColumns.write(batch.stamps, batch.tags, packer);
-        new ReplacedColumns(batch.tags, layout).write(batch.replacements, packer, literals);
+        new ReplacedColumns(batch.tags, layout).write(batch.replacements, packer, names);
         TextWriter writer = new TextWriter(batch.text(), originsOf(batch.tags, batch.stamps), packer, literals);
         Cells[] cells = cellsByColumn(batch);
         for (Column column : layout.columns) {

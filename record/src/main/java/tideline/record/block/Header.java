@@ -7,7 +7,7 @@ import tideline.clock.Spans;
 
 /** All that the log and the protocol need to know of a block. */
 record Header(int rawBytes, long highestStamp, Spans spans) {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     void writeTo(Packer packer) {
         // Clock ids are random, so the gaps between them in order are all there is to save.

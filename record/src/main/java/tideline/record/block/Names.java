@@ -2,19 +2,28 @@ package tideline.record.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
 
-/** Lists of field names, as they stand among a block's literals. An instance reads all of one block's. */
+/**
+ * Lists of field names, as they stand among a block's literals. An instance reads all of one block's. A name is spelt
+ * once, after its length plus the count of names so far, and from then on is its number among them.
+ */
 final class Names {
     /** In all of a block's lists together. Each becomes several objects, so its bytes alone would be a poor bound. */
     static final int MAX_LISTED = 1 << 19;
 
     final ByteReader in;
     private final byte[] text;
+    private final List<String> known = new ArrayList<>();
     private int listed;
+    private long listedBytes;
 
     /** @param in reads from {@code text} */
     Names(byte[] text, ByteReader in) {
@@ -22,20 +31,51 @@ final class Names {
         this.in = in;
     }
 
-    static void write(List<String> names, ByteWriter out) {
-        out.list(names, (name, to) -> to.sized(utf8(name)));
+    static final class Writer {
+        final ByteWriter out;
+        private final Map<String, Integer> known = new HashMap<>();
+
+        Writer(ByteWriter out) {
+            this.out = out;
+        }
+
+        void write(List<String> names) {
+            out.varLong(names.size());
+            names.forEach(this::write);
+        }
+
+        void write(String name) {
+            int count = known.size();
+            if (known.putIfAbsent(name, count) instanceof Integer number) {
+                out.varLong(number);
+            } else {
+                byte[] bytes = utf8(name);
+                out.varLong((long) count + bytes.length).raw(bytes);
+            }
+        }
     }
 
-    List<String> read() {
+    List<String> readList() {
         String[] names = new String[(int) in.upTo(Math.min(in.remaining(), MAX_LISTED - listed))];
         listed += names.length;
-        for (int i = 0; i < names.length; i++) {
-            int length = in.count(1);
-            int offset = in.skip(length);
-            MalformedException.unless(Syntax.isUtf8(text, offset, length), "name is not UTF-8");
-            names[i] = new String(text, offset, length, UTF_8);
-        }
+        Arrays.setAll(names, _ -> read());
         return List.of(names);
+    }
+
+    String read() {
+        int number = (int) in.upTo(Block.MAX_BYTES + (long) known.size());
+        String name = number < known.size() ? known.get(number) : readNew(number - known.size());
+        // Each mention may have to be compared with another, so a long name must not be cheap to repeat.
+        listedBytes += name.length();
+        MalformedException.unless(listedBytes <= Block.MAX_BYTES, "names are too long");
+        return name;
+    }
+
+    private String readNew(int length) {
+        int offset = in.skip(length);
+        MalformedException.unless(Syntax.isUtf8(text, offset, length), "name is not UTF-8");
+        known.add(new String(text, offset, length, UTF_8));
+        return known.getLast();
     }
 
     /** What a write's names add to {@link Block#rawBytes}. */

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import tideline.clock.ByteWriter;
 import tideline.clock.LongTable;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
@@ -29,7 +28,7 @@ final class ReplacedColumns {
         this.layout = layout;
     }
 
-    void write(Replacements replacements, Packer packer, ByteWriter literals) {
+    void write(Replacements replacements, Packer packer, Names.Writer names) {
         Replaced[] entries = replacements.entries();
         Map<Scope, Integer> scopes = new LinkedHashMap<>();
         long[] scopeColumn = new long[entries.length];
@@ -41,7 +40,10 @@ final class ReplacedColumns {
         if (scopes.isEmpty()) {
             return;
         }
-        scopes.keySet().forEach(scope -> Names.write(scope.fields(), literals.bool(scope.presence())));
+        for (Scope scope : scopes.keySet()) {
+            names.out.bool(scope.presence());
+            names.write(scope.fields());
+        }
         writeCounts(replacements, packer);
         packer.numbers(scopeColumn);
         writeTags(replacements, packer);
@@ -54,7 +56,7 @@ final class ReplacedColumns {
         }
         for (int i = 0; i < scopes.length; i++) {
             boolean presence = names.in.bool();
-            scopes[i] = new Scope(names.read(), presence);
+            scopes[i] = new Scope(names.readList(), presence);
         }
         int[] firsts = readFirsts(unpacker, maxEntries);
         return new Replacements(firsts, readEntries(firsts, scopes, unpacker));

@@ -2,7 +2,6 @@ package tideline.record.block;
 
 import java.util.HashSet;
 import java.util.List;
-import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -48,15 +47,17 @@ public record Shape(String collection, Op op, Merge merge, List<String> names) {
         MalformedException.unless(new HashSet<>(names).size() == names.size(), "a field is named twice");
     }
 
-    void writeTo(ByteWriter out) {
-        Names.write(names, out.string(collection).oneByte(op.ordinal()).oneByte(merge.ordinal()));
+    void writeTo(Names.Writer writer) {
+        writer.write(collection);
+        writer.out.oneByte(op.ordinal()).oneByte(merge.ordinal());
+        writer.write(names);
     }
 
     static Shape readFrom(Names names) {
-        String collection = names.in.string();
+        String collection = names.read();
         Op op = Op.values()[(int) names.in.upTo(Op.values().length - 1)];
         Merge merge = Merge.values()[(int) names.in.upTo(Merge.values().length - 1)];
-        Shape shape = new Shape(collection, op, merge, names.read());
+        Shape shape = new Shape(collection, op, merge, names.readList());
         shape.check();
         return shape;
     }

@@ -55,6 +55,16 @@ final class TemplateTable {
         return numbers;
     }
 
+    /** Whether the last value is an object or an array with a UUID or the like in it. */
+    boolean lastEnclosesHex() {
+        byte first = cutter.templateText[Slices.offset(templates.entry(last))];
+        boolean hex = false;
+        for (byte mark : fills.get(last).marks) {
+            hex |= mark == Hole.LOWER_HEX || mark == Hole.UPPER_HEX;
+        }
+        return hex && (first == '{' || first == '[');
+    }
+
     /** How many values fit each template. */
     long[] sizes() {
         return fills.stream().mapToLong(each -> each.size).toArray();

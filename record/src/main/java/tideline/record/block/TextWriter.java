@@ -52,7 +52,7 @@ final class TextWriter {
         }
         boolean mayStyle = depth++ < MAX_DEPTH;
         boolean styled = mayStyle
-                && (TemplateColumn.tryWrite(values, rows, this)
+                && (TemplateWriter.tryWrite(values, rows, this)
                         || MixedColumn.tryWrite(values, rows, this)
                         || MemberColumn.tryWrite(values, rows, this)
                         || WordColumn.tryWrite(values, this));

@@ -85,7 +85,7 @@ class HostileBlockTest {
     void aWideShapeCannotBeMultipliedByItsRows() {
         List<String> names = IntStream.range(0, 10_000).mapToObj(i -> "f" + i).toList();
         ByteWriter literals = new ByteWriter().varLong(1);
-        new Shape("c", Op.PUT, Merge.KEEP, names).writeTo(literals);
+        new Shape("c", Op.PUT, Merge.KEEP, names).writeTo(new Names.Writer(literals));
         assertRefusedWithin(8 << 20, Block.MAX_BYTES, body -> {
             body.out.varLong(literals.size()).varLong(0);
             body.bytes(literals.buffer(), literals.size());

@@ -26,7 +26,7 @@ import tideline.record.Write;
 final class RandomWrites {
     private static final List<String> NAMES = List.of("a", "wear", "", "näme", "\"q\"", "😀", "x1", "note", "at");
     private static final List<String> WORDS = List.of("rail", "bolt", "", "ünï", "a\\\"b", "😀", "7", "x\\u00e9", "up");
-    private static final int VALUE_STYLES = 18;
+    private static final int VALUE_STYLES = 19;
     private static final int ID_STYLES = 6;
 
     final Lineage lineage = new Lineage();
@@ -135,6 +135,7 @@ final class RandomWrites {
             case 14 -> '"' + repeat(random.nextInt(1, 5), "", () -> Long.toHexString(random.nextLong())) + '"';
             case 15 -> "{" + repeat(random.nextInt(5), ", ", () -> member(writer)) + "}";
             case 16 -> "\"\\u%04d%d\"".formatted(random.nextInt(2_000), random.nextInt(100));
+            case 17 -> Long.toString(new Random(random.nextInt(5)).nextLong());
             default -> "42";
         };
     }

@@ -67,6 +67,12 @@ class TextColumnTest {
     }
 
     @Test
+    void referencesCostTheirChoiceHoweverLongTheyAre() {
+        List<UUID> sites = Stream.generate(UUID::randomUUID).limit(64).toList();
+        assertBitsEach(8, _ -> "{\"site\":\"" + sites.get(random.nextInt(64)) + "\"}");
+    }
+
+    @Test
     void hashesAndTimesAreNumbers() {
         assertBitsEach(129, _ -> "\"%016X%016X\"".formatted(random.nextLong(), random.nextLong()));
         assertBitsEach(4, row -> "\"%tFT%<tT.%<tL\"".formatted(1_800_000_000_000L + 7 * row + random.nextInt(4)));
