@@ -14,12 +14,15 @@ import tideline.sync.local.Context;
 
 /**
  * One snapshot, spooled to a file so that it is made once for any number of trains, and can be resumed. Chunks can be
- * sent while later ones are being made. The file is never synced, and does not outlive the process.
+ * sent while later ones are being made. The file does not outlive the process.
  */
 final class Snapshot {
     static final String FILE_PREFIX = "snapshot-";
 
-    private enum Phase {
+    /** Left to itself, the kernel writes out gigabytes at once, and the log's next fsync waits behind them. */
+private static final long SYNC_EVERY_BYTES = 32 << 20;
+
+private enum Phase {
         MAKING,
         COMPLETE,
         ABANDONED
@@ -154,7 +157,7 @@ final class Snapshot {
         try {
             byte @Nullable [] chunk = wanted ? reader.nextChunk() : null;
             if (chunk != null) {
-                file.write(offset, chunk);
+                file.write(offset, chunk); if (offset % SYNC_EVERY_BYTES + chunk.length >= SYNC_EVERY_BYTES) { file.sync(); }
                 return new Step(Phase.MAKING, chunk.length);
             }
         } catch (DiskFullException _) {
