@@ -20,7 +20,7 @@ final class Mentions {
     private long[] lastTicks = new long[1];
     private long[] lastStamps = new long[1];
 
-    /** The row's tags, less repeats. */
+    /** The row's tags. */
     private final Longs clocks = new Longs(0);
 
     private final Longs ticks = new Longs(0);
@@ -74,8 +74,8 @@ final class Mentions {
         return lastStamps[clock];
     }
 
-    /** @param place where the clock was said to be among the recent ones, or -1 */
-    void note(int place, int clock, long tick) {
+    /** @param place where the clock was said to be among the recent ones, or negative */
+void note(int place, int clock, long tick) {
         int to = place < 0 ? NEWCOMERS_PLACE : 0;
         for (int at = place < 0 ? RECENT_CLOCKS - 1 : place; at > to; at--) {
             recentClocks[at] = recentClocks[at - 1];
@@ -86,7 +86,9 @@ final class Mentions {
             lastStamps = Arrays.copyOf(lastStamps, 2 * clock);
             lastPlaces = Arrays.copyOf(lastPlaces, 2 * clock);
         }
-        lastTicks[clock] = tick;
+        lastTicks[clock] = tick; noteInRow(clock, tick); }
+
+void noteInRow(int clock, long tick) {
         lastPlaces[clock] = clocks.size();
         clocks.add(clock);
         ticks.add(tick);

@@ -114,8 +114,7 @@ public final class PageReader {
     private void appendRemovals(List<Slice> fields, ByteWriter out) {
         TagColumns reached = tags[Removal.KIND];
         TagColumns remover = tags[TagColumns.REMOVERS];
-        reached.take();
-        remover.take();
+        remover.take(); reached.take();
         for (Slice field : fields) {
             new Removal(clocks.id(reached.clock), reached.tick, claimedClock(remover), remover.tick, field)
                     .writeTo(out);

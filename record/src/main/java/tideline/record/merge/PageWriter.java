@@ -31,7 +31,8 @@ public final class PageWriter {
     /** Indexed by the size of the names, which tells most shapes apart without reading them. */
     private final @Nullable Group[] lastGroups = new Group[128];
 
-    private final ByteWriter fields = new ByteWriter();
+    private final RemovalChains removals = new RemovalChains();
+private final ByteWriter fields = new ByteWriter();
     private long sizeBytes;
 
     /** @param text a buffer to overwrite, which is free again once the page is packed */
@@ -51,7 +52,7 @@ public final class PageWriter {
         for (boolean more = entry.next(); more; count++) {
             more = entry.isRemoval() ? addRemovals(entry) : addVersion(entry);
         }
-        entryCounts.add(count);
+        removals.drainTo(this::putRemoval); entryCounts.add(count);
         sizeBytes += Math.max(keySize + stateSize, LEAST_BYTES);
     }
 
@@ -80,7 +81,7 @@ public final class PageWriter {
     private boolean addVersion(EntryScanner version) {
         int clock = clocks.numberOf(version.clock);
         tags[version.kind].putStamped(clock, version.tick, version.stamp);
-        ValueColumns values = addShape(version.kind, version.bytes, version.namesFrom, version.valuesFrom);
+        Group group = groupOf(version.kind, version.bytes, version.namesFrom, version.valuesFrom); shapeNumbers.add(group.number()); ValueColumns values = group.values();
         values.addOrigin(clock, version.stamp);
         int valuesFrom = text.size();
         text.raw(version.bytes, version.valuesFrom, version.end - version.valuesFrom);
@@ -94,8 +95,7 @@ public final class PageWriter {
         long tick = removal.tick;
         long removerClock = removal.removerClock;
         long removerTick = removal.removerTick;
-        tags[Removal.KIND].put(clocks.numberOf(clock), tick);
-        tags[TagColumns.REMOVERS].put(clocks.numberOf(removerClock), removerTick);
+        
         fields.clear();
         boolean more;
         do {
@@ -107,16 +107,17 @@ public final class PageWriter {
                 && removal.tick == tick
                 && removal.removerClock == removerClock
                 && removal.removerTick == removerTick);
-        addShape(Removal.KIND, fields.buffer(), 0, fields.size());
-        return more;
-    }
+        int shape = groupOf(Removal.KIND, fields.buffer(), 0, fields.size()).number();
+removals.add(new RemovalChains.Link(clocks.numberOf(clock), tick, clocks.numberOf(removerClock), removerTick, shape)); return more; }
+
+private void putRemoval(RemovalChains.Link removal) { shapeNumbers.add(removal.shape); tags[TagColumns.REMOVERS].put(removal.removerClock, removal.removerTick); tags[Removal.KIND].put(removal.clock, removal.tick); }
 
     private Group newGroup(EntryShape shape) {
         sizeBytes += (long) LEAST_BYTES * shape.valueCount();
         return new Group(groups.size(), shape, new ValueColumns(shape));
     }
 
-    private ValueColumns addShape(int kind, byte[] bytes, int namesFrom, int namesTo) {
+    private Group groupOf(int kind, byte[] bytes, int namesFrom, int namesTo) {
         int slot = (4 * (namesTo - namesFrom) + kind) % lastGroups.length;
         Group group = lastGroups[slot];
         if (group == null || !group.shape().is(kind, bytes, namesFrom, namesTo)) {
@@ -124,7 +125,6 @@ public final class PageWriter {
             group = groups.computeIfAbsent(new EntryShape(kind, new Slice(names, 0, names.length)), this::newGroup);
             lastGroups[slot] = group;
         }
-        shapeNumbers.add(group.number());
-        return group.values();
+        return group;
     }
 }

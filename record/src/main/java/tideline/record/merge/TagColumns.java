@@ -22,14 +22,13 @@ final class TagColumns {
     static final int REMOVERS = Removal.KIND + 1;
 
     private static final int FAR = 0;
-    private static final int NEAR = 1;
-    private static final int REPEAT = NEAR + Mentions.RECENT_CLOCKS;
+    private static final int REPEAT = 1; private static final int NEAR = 2;
     private static final int COUNTER_MASK = (1 << Stamps.COUNTER_BITS) - 1;
 
     private final PageClocks clocks;
     private final Mentions mentions;
     private final NumberQueue codes = new NumberQueue();
-    private final NumberQueue tickSteps = new NumberQueue();
+    private final NumberQueue backs = new NumberQueue(); private final NumberQueue tickSteps = new NumberQueue();
     private final NumberQueue millisSteps = new NumberQueue();
     private final NumberQueue farClocks = new NumberQueue();
     private final NumberQueue farTicks = new NumberQueue();
@@ -56,17 +55,15 @@ final class TagColumns {
     void put(int clock, long tick) {
         int back = mentions.backTo(clock, tick);
         if (back >= 0) {
-            codes.put(REPEAT + back);
+            codes.put(REPEAT); backs.put(back); mentions.noteInRow(clock, tick);
         } else {
             putNew(mentions.placeOf(clock), clock, tick);
         }
     }
 
     void take() {
-        int code = codes.takeBelow(REPEAT + mentions.tagsOfRow());
-        if (code >= REPEAT) {
-            clock = mentions.clockBack(code - REPEAT);
-            tick = mentions.tickBack(code - REPEAT);
+        int code = codes.takeBelow(NEAR + Mentions.RECENT_CLOCKS);
+if (code == REPEAT) { int back = backs.takeBelow(mentions.tagsOfRow()); clock = mentions.clockBack(back); tick = mentions.tickBack(back); mentions.noteInRow(clock, tick);
         } else {
             takeNew(code);
         }
@@ -87,7 +84,7 @@ final class TagColumns {
     }
 
     void takeStamped() {
-        long tickStep = takeNew(codes.takeBelow(REPEAT));
+        int code = codes.takeBelow(NEAR + Mentions.RECENT_CLOCKS); MalformedException.unless(code != REPEAT, "a version repeats a tag"); long tickStep = takeNew(code);
         long millis = tickStep > 0 ? Stamps.millis(mentions.lastStamp(clock)) + millisSteps.take() : farMillis.take();
         long counter = counters.take() + likelyCounter(clock, tickStep, millis);
         stamp = millis << Stamps.COUNTER_BITS | (counter & COUNTER_MASK);
@@ -134,6 +131,6 @@ final class TagColumns {
     }
 
     private List<NumberQueue> columns() {
-        return List.of(codes, tickSteps, millisSteps, farClocks, farTicks, farMillis, counters);
+        return List.of(codes, backs, tickSteps, millisSteps, farClocks, farTicks, farMillis, counters);
     }
 }
