@@ -7,6 +7,7 @@ import static tideline.store.TestReplica.put;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -60,6 +61,20 @@ class SnapshotTest {
                 < 1_000);
         train.installFrom(depot, train.store.applied());
         assertTrue(TestReplica.export(depot.store).equals(TestReplica.export(train.store)));
+    }
+
+    @Test
+    void aCutLosesLittleOfEvenASmallSnapshot() {
+        Random random = new Random();
+        depot.write(
+                IntStream.range(0, 100)
+                        .mapToObj(i -> put("r" + i, "noise", noise(random)))
+                        .toList(),
+                0);
+        IntSummaryStatistics sizes = depot.snapshot(ClockMap.EMPTY).stream()
+                .mapToInt(chunk -> chunk.length)
+                .summaryStatistics();
+        assertTrue(sizes.getMax() < sizes.getSum() / 50, sizes::toString);
     }
 
     @Test

@@ -52,7 +52,12 @@ public final class ColumnWriter {
 
     /** One slice for each row. */
     public void texts(long[] slices) {
+        texts(slices, Origins.allRows(slices.length));
+    }
+
+    /** @param rows the row that each slice comes from */
+    public void texts(long[] slices, int[] rows) {
         textBytes += Slices.totalLength(slices);
-        texts.write(slices, Origins.allRows(slices.length));
+        texts.write(slices, rows);
     }
 }

@@ -32,8 +32,8 @@ record EntryShape(int kind, Slice names) {
         return kind == otherKind && Arrays.equals(names.bytes(), names.from(), names.to(), bytes, namesFrom, namesTo);
     }
 
-    int valueCount() {
-        return isRemoval() ? 0 : names.parts().size();
+    List<Slice> namesOfValues() {
+        return isRemoval() ? List.of() : names.parts();
     }
 
     boolean isRemoval() {

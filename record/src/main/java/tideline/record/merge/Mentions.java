@@ -75,7 +75,7 @@ final class Mentions {
     }
 
     /** @param place where the clock was said to be among the recent ones, or negative */
-void note(int place, int clock, long tick) {
+    void note(int place, int clock, long tick) {
         int to = place < 0 ? NEWCOMERS_PLACE : 0;
         for (int at = place < 0 ? RECENT_CLOCKS - 1 : place; at > to; at--) {
             recentClocks[at] = recentClocks[at - 1];
@@ -86,9 +86,11 @@ void note(int place, int clock, long tick) {
             lastStamps = Arrays.copyOf(lastStamps, 2 * clock);
             lastPlaces = Arrays.copyOf(lastPlaces, 2 * clock);
         }
-        lastTicks[clock] = tick; noteInRow(clock, tick); }
+        lastTicks[clock] = tick;
+        noteInRow(clock, tick);
+    }
 
-void noteInRow(int clock, long tick) {
+    void noteInRow(int clock, long tick) {
         lastPlaces[clock] = clocks.size();
         clocks.add(clock);
         ticks.add(tick);

@@ -14,7 +14,7 @@ import tideline.record.block.TextColumn;
  * that it gives could have come from a legal write. The keys are left unchecked.
  */
 public final class PageReader {
-    private record Group(EntryShape shape, List<Slice> names, ValueReader values) {}
+    private record Group(EntryShape shape, List<Slice> names, List<TextColumn> columns) {}
 
     private final Coverage claimed;
     private final long highestStamp;
@@ -23,6 +23,7 @@ public final class PageReader {
     private final TextColumn keys;
     private final int[] entryCounts;
     private final int[] groupNumbers;
+    private final ValueReader values;
     private final Group[] groups;
     private final Mentions mentions = new Mentions();
     private final TagColumns[] tags;
@@ -50,7 +51,10 @@ public final class PageReader {
             groupNumbers = in.numbers((int) entries).allBelow(shapes.size());
             tags = TagColumns.forEachPart(clocks, mentions);
             Arrays.stream(tags).forEach(part -> part.readFrom(in, groupNumbers.length));
-            groups = openGroups(shapes);
+            values = new ValueReader(in, shapes, countUses(shapes), clocks.size());
+            groups = shapes.stream()
+                    .map(shape -> new Group(shape, shape.names().parts(), values.columnsOf(shape)))
+                    .toArray(Group[]::new);
             in.plain().expectEnd();
         }
     }
@@ -70,33 +74,31 @@ public final class PageReader {
             if (group.shape().isRemoval()) {
                 appendRemovals(group.names(), out);
             } else {
-                appendVersion(group.shape(), group.values(), out);
+                appendVersion(group.shape(), group.columns(), out);
             }
         }
         return ColumnReader.length(key);
     }
 
-    private Group[] openGroups(List<EntryShape> shapes) {
-        int[] sizes = new int[shapes.size()];
-        Arrays.stream(groupNumbers).forEach(number -> sizes[number]++);
-        Group[] opened = new Group[sizes.length];
-        for (int number = 0; number < sizes.length; number++) {
-            EntryShape shape = shapes.get(number);
-            List<Slice> names = shape.names().parts();
-            long removalsSize = shape.isRemoval() ? (long) Removal.LEAST_BYTES * names.size() : 0;
-            MalformedException.unless(sizes[number] > 0, "a shape is not used");
-            count(sizes[number] * (shape.names().size() + removalsSize));
-            int versions = shape.isRemoval() ? 0 : sizes[number];
-            opened[number] = new Group(shape, names, new ValueReader(in, shape.valueCount(), versions, clocks.size()));
+    private int[] countUses(List<EntryShape> shapes) {
+        int[] uses = new int[shapes.size()];
+        Arrays.stream(groupNumbers).forEach(number -> uses[number]++);
+        for (int number = 0; number < uses.length; number++) {
+            Slice names = shapes.get(number).names();
+            long removalsSize = shapes.get(number).isRemoval()
+                    ? (long) Removal.LEAST_BYTES * names.parts().size()
+                    : 0;
+            MalformedException.unless(uses[number] > 0, "a shape is not used");
+            count(uses[number] * (names.size() + removalsSize));
         }
-        return opened;
+        return uses;
     }
 
-    private void appendVersion(EntryShape shape, ValueReader values, ByteWriter out) {
+    private void appendVersion(EntryShape shape, List<TextColumn> columns, ByteWriter out) {
         TagColumns own = tags[shape.kind()];
         own.takeStamped();
         MalformedException.unless(own.stamp >= 0 && own.stamp <= highestStamp, "illegal stamp");
-        int valuesSize = values.next(own.clock, own.stamp);
+        int valuesSize = values.next(own.clock, own.stamp, columns);
         count(valuesSize);
         Version.writeHead(
                 shape.kind(),
@@ -114,7 +116,8 @@ public final class PageReader {
     private void appendRemovals(List<Slice> fields, ByteWriter out) {
         TagColumns reached = tags[Removal.KIND];
         TagColumns remover = tags[TagColumns.REMOVERS];
-        remover.take(); reached.take();
+        remover.take();
+        reached.take();
         for (Slice field : fields) {
             new Removal(clocks.id(reached.clock), reached.tick, claimedClock(remover), remover.tick, field)
                     .writeTo(out);

@@ -2,22 +2,23 @@ package tideline.record.merge;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.record.block.ColumnWriter;
 import tideline.record.block.Longs;
 
 /**
  * Packs some records' keys and entries, as a snapshot carries them. A page is columns: the {@link PageClocks}, the keys,
- * how many entries each has, the {@link EntryShape}s and which one each entry has, the {@link TagColumns}, and the
- * {@link ValueColumns} of each shape.
+ * how many entries each has, the {@link EntryShape}s and which one each entry has, the {@link TagColumns}, and the {@link ValueColumns}.
  */
 public final class PageWriter {
     /** The least that a row or a column counts for, so that a page of many small ones still takes little memory. */
     private static final int LEAST_BYTES = 128;
 
-    private record Group(int number, EntryShape shape, ValueColumns values) {}
+    private record Group(int number, EntryShape shape, List<ValueColumns.Column> columns) {}
 
     private final ByteWriter text;
     private final PageClocks clocks;
@@ -31,8 +32,9 @@ public final class PageWriter {
     /** Indexed by the size of the names, which tells most shapes apart without reading them. */
     private final @Nullable Group[] lastGroups = new Group[128];
 
+    private final ValueColumns values = new ValueColumns();
     private final RemovalChains removals = new RemovalChains();
-private final ByteWriter fields = new ByteWriter();
+    private final ByteWriter fields = new ByteWriter();
     private long sizeBytes;
 
     /** @param text a buffer to overwrite, which is free again once the page is packed */
@@ -52,13 +54,14 @@ private final ByteWriter fields = new ByteWriter();
         for (boolean more = entry.next(); more; count++) {
             more = entry.isRemoval() ? addRemovals(entry) : addVersion(entry);
         }
-        removals.drainTo(this::putRemoval); entryCounts.add(count);
+        removals.drainTo(this::putRemoval);
+        entryCounts.add(count);
         sizeBytes += Math.max(keySize + stateSize, LEAST_BYTES);
     }
 
     /** Roughly, of all that was added. */
     public long sizeBytes() {
-        return sizeBytes;
+        return sizeBytes + (long) LEAST_BYTES * values.size();
     }
 
     public byte[] pack() {
@@ -73,7 +76,7 @@ private final ByteWriter fields = new ByteWriter();
             out.plain().list(groups.keySet(), EntryShape::writeTo);
             out.numbers(shapeNumbers.toArray());
             Arrays.stream(tags).forEach(part -> part.writeTo(out));
-            groups.values().forEach(group -> group.values().writeTo(out, clocks.size()));
+            values.writeTo(out, clocks.size());
         });
     }
 
@@ -81,11 +84,15 @@ private final ByteWriter fields = new ByteWriter();
     private boolean addVersion(EntryScanner version) {
         int clock = clocks.numberOf(version.clock);
         tags[version.kind].putStamped(clock, version.tick, version.stamp);
-        Group group = groupOf(version.kind, version.bytes, version.namesFrom, version.valuesFrom); shapeNumbers.add(group.number()); ValueColumns values = group.values();
-        values.addOrigin(clock, version.stamp);
+        Group group = groupOf(version.kind, version.bytes, version.namesFrom, version.valuesFrom);
+        shapeNumbers.add(group.number());
         int valuesFrom = text.size();
         text.raw(version.bytes, version.valuesFrom, version.end - version.valuesFrom);
-        values.addValues(text.buffer(), valuesFrom, text.size());
+        values.add(
+                clock,
+                version.stamp,
+                group.columns(),
+                new ByteReader(text.buffer(), valuesFrom, text.size() - valuesFrom));
         return version.next();
     }
 
@@ -95,7 +102,7 @@ private final ByteWriter fields = new ByteWriter();
         long tick = removal.tick;
         long removerClock = removal.removerClock;
         long removerTick = removal.removerTick;
-        
+
         fields.clear();
         boolean more;
         do {
@@ -108,13 +115,15 @@ private final ByteWriter fields = new ByteWriter();
                 && removal.removerClock == removerClock
                 && removal.removerTick == removerTick);
         int shape = groupOf(Removal.KIND, fields.buffer(), 0, fields.size()).number();
-removals.add(new RemovalChains.Link(clocks.numberOf(clock), tick, clocks.numberOf(removerClock), removerTick, shape)); return more; }
+        removals.add(new RemovalChains.Link(
+                clocks.numberOf(clock), tick, clocks.numberOf(removerClock), removerTick, shape));
+        return more;
+    }
 
-private void putRemoval(RemovalChains.Link removal) { shapeNumbers.add(removal.shape); tags[TagColumns.REMOVERS].put(removal.removerClock, removal.removerTick); tags[Removal.KIND].put(removal.clock, removal.tick); }
-
-    private Group newGroup(EntryShape shape) {
-        sizeBytes += (long) LEAST_BYTES * shape.valueCount();
-        return new Group(groups.size(), shape, new ValueColumns(shape));
+    private void putRemoval(RemovalChains.Link removal) {
+        shapeNumbers.add(removal.shape);
+        tags[TagColumns.REMOVERS].put(removal.removerClock, removal.removerTick);
+        tags[Removal.KIND].put(removal.clock, removal.tick);
     }
 
     private Group groupOf(int kind, byte[] bytes, int namesFrom, int namesTo) {
@@ -122,7 +131,9 @@ private void putRemoval(RemovalChains.Link removal) { shapeNumbers.add(removal.s
         Group group = lastGroups[slot];
         if (group == null || !group.shape().is(kind, bytes, namesFrom, namesTo)) {
             byte[] names = Arrays.copyOfRange(bytes, namesFrom, namesTo);
-            group = groups.computeIfAbsent(new EntryShape(kind, new Slice(names, 0, names.length)), this::newGroup);
+            group = groups.computeIfAbsent(
+                    new EntryShape(kind, new Slice(names, 0, names.length)),
+                    shape -> new Group(groups.size(), shape, values.columnsOf(shape)));
             lastGroups[slot] = group;
         }
         return group;

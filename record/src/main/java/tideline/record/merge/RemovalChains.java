@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
-
 /**
  * Puts a row's removals in the order of its history, newest first. Each remover was mostly removed in its turn, so in
  * this order it is the tag that was mentioned last. The order of entries means nothing to a store.

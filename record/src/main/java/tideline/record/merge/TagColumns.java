@@ -22,13 +22,15 @@ final class TagColumns {
     static final int REMOVERS = Removal.KIND + 1;
 
     private static final int FAR = 0;
-    private static final int REPEAT = 1; private static final int NEAR = 2;
+    private static final int REPEAT = 1;
+    private static final int NEAR = 2;
     private static final int COUNTER_MASK = (1 << Stamps.COUNTER_BITS) - 1;
 
     private final PageClocks clocks;
     private final Mentions mentions;
     private final NumberQueue codes = new NumberQueue();
-    private final NumberQueue backs = new NumberQueue(); private final NumberQueue tickSteps = new NumberQueue();
+    private final NumberQueue backs = new NumberQueue();
+    private final NumberQueue tickSteps = new NumberQueue();
     private final NumberQueue millisSteps = new NumberQueue();
     private final NumberQueue farClocks = new NumberQueue();
     private final NumberQueue farTicks = new NumberQueue();
@@ -55,7 +57,9 @@ final class TagColumns {
     void put(int clock, long tick) {
         int back = mentions.backTo(clock, tick);
         if (back >= 0) {
-            codes.put(REPEAT); backs.put(back); mentions.noteInRow(clock, tick);
+            codes.put(REPEAT);
+            backs.put(back);
+            mentions.noteInRow(clock, tick);
         } else {
             putNew(mentions.placeOf(clock), clock, tick);
         }
@@ -63,7 +67,11 @@ final class TagColumns {
 
     void take() {
         int code = codes.takeBelow(NEAR + Mentions.RECENT_CLOCKS);
-if (code == REPEAT) { int back = backs.takeBelow(mentions.tagsOfRow()); clock = mentions.clockBack(back); tick = mentions.tickBack(back); mentions.noteInRow(clock, tick);
+        if (code == REPEAT) {
+            int back = backs.takeBelow(mentions.tagsOfRow());
+            clock = mentions.clockBack(back);
+            tick = mentions.tickBack(back);
+            mentions.noteInRow(clock, tick);
         } else {
             takeNew(code);
         }
@@ -84,7 +92,9 @@ if (code == REPEAT) { int back = backs.takeBelow(mentions.tagsOfRow()); clock = 
     }
 
     void takeStamped() {
-        int code = codes.takeBelow(NEAR + Mentions.RECENT_CLOCKS); MalformedException.unless(code != REPEAT, "a version repeats a tag"); long tickStep = takeNew(code);
+        int code = codes.takeBelow(NEAR + Mentions.RECENT_CLOCKS);
+        MalformedException.unless(code != REPEAT, "a version repeats a tag");
+        long tickStep = takeNew(code);
         long millis = tickStep > 0 ? Stamps.millis(mentions.lastStamp(clock)) + millisSteps.take() : farMillis.take();
         long counter = counters.take() + likelyCounter(clock, tickStep, millis);
         stamp = millis << Stamps.COUNTER_BITS | (counter & COUNTER_MASK);

@@ -1,51 +1,56 @@
 package tideline.record.merge;
 
-import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import tideline.clock.ByteReader;
 import tideline.clock.Stamps;
 import tideline.record.block.ColumnWriter;
 import tideline.record.block.Longs;
 
 /**
- * The values of a page's versions of one shape, a column for each name. No JSON is empty, so that stands for none. Who
- * wrote each version, and when, is a clue to them.
+ * The values of a page's versions: a column for each name, whatever shapes it occurs in. No JSON is empty, so that stands
+ * for none. Who wrote each version, and when, is a clue to its values.
  */
 final class ValueColumns {
+    /** @param versions which of the page's versions each value comes from */
+    record Column(Longs values, Longs versions) {}
+
     private final Longs clocks = new Longs(0);
     private final Longs millis = new Longs(0);
-    private final Longs[] added;
+    private final Map<Slice, Column> byName = new LinkedHashMap<>();
 
-    ValueColumns(EntryShape shape) {
-        added = new Longs[shape.valueCount()];
-
-        Arrays.setAll(added, _ -> new Longs(0));
+    List<Column> columnsOf(EntryShape shape) {
+        return shape.namesOfValues().stream()
+                .map(name -> byName.computeIfAbsent(name, _ -> new Column(new Longs(0), new Longs(0))))
+                .toList();
     }
 
-    void addOrigin(int clock, long stamp) {
+    int size() {
+        return byName.size();
+    }
+
+    /** @param values one version's, side by side in the page's text */
+    void add(int clock, long stamp, List<Column> columns, ByteReader values) {
+        for (Column column : columns) {
+            int length = Math.max(0, (int) values.varLong() - 1);
+            column.values().add(ColumnWriter.slice(values.skip(length), length));
+            column.versions().add(clocks.size());
+        }
         clocks.add(clock);
         millis.add(Stamps.millis(stamp));
     }
 
-    /** One version's, which lie side by side in the page's text. */
-    void addValues(byte[] text, int from, int to) {
-        ByteReader in = new ByteReader(text, from, to - from);
-        for (Longs column : added) {
-            int length = Math.max(0, (int) in.varLong() - 1);
-            column.add(ColumnWriter.slice(in.skip(length), length));
-        }
-    }
-
     void writeTo(ColumnWriter out, int clockCount) {
-
-        out.origins(clockCount, clockOfEach(), millis.toArray());
-        for (Longs column : added) {
-            out.texts(column.toArray());
-        }
+        out.origins(clockCount, narrow(clocks), millis.toArray());
+        byName.values().forEach(column -> out.texts(column.values().toArray(), narrow(column.versions())));
     }
 
-    private int[] clockOfEach() {
-        int[] numbers = new int[clocks.size()];
-        Arrays.setAll(numbers, row -> (int) clocks.get(row));
-        return numbers;
+    private static int[] narrow(Longs longs) {
+        int[] ints = new int[longs.size()];
+        for (int i = 0; i < ints.length; i++) {
+            ints[i] = (int) longs.get(i);
+        }
+        return ints;
     }
 }

@@ -1,49 +1,66 @@
 package tideline.record.merge;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import tideline.clock.ByteWriter;
 import tideline.clock.Stamps;
 import tideline.record.block.ColumnReader;
 import tideline.record.block.TextColumn;
 
-/** Reads one shape's {@link ValueColumns}, a version at a time. */
+/** Reads a page's {@link ValueColumns}, a version at a time. */
 final class ValueReader {
     private final byte[] text;
     private final int[] clocks;
     private final long[] millis;
-    private final TextColumn[] columns;
-    private final long[] values;
-    private int row;
+    private final Map<Slice, TextColumn> byName = new HashMap<>();
+    private long[] values = {};
+    private int valueCount;
+    private int version;
 
-    ValueReader(ColumnReader in, int fields, int versions, int clockCount) {
+    /** @param uses how many entries have each shape */
+    ValueReader(ColumnReader in, List<EntryShape> shapes, int[] uses, int clockCount) {
+        Map<Slice, Integer> counts = new LinkedHashMap<>();
+        int versions = 0;
+        for (int shape = 0; shape < uses.length; shape++) {
+            for (Slice name : shapes.get(shape).namesOfValues()) {
+                counts.merge(name, uses[shape], Integer::sum);
+            }
+            versions += shapes.get(shape).isRemoval() ? 0 : uses[shape];
+        }
         text = in.text();
         clocks = new int[versions];
         millis = new long[versions];
-        columns = new TextColumn[fields];
-        values = new long[fields];
         in.origins(clockCount, clocks, millis);
-        Arrays.setAll(columns, _ -> in.values(versions));
+        counts.forEach((name, count) -> byName.put(name, in.values(count)));
+    }
+
+    List<TextColumn> columnsOf(EntryShape shape) {
+        return shape.namesOfValues().stream().map(byName::get).toList();
     }
 
     /** Makes the next version's values, and returns how many bytes {@link #writeTo} will write. */
-    int next(int clock, long stamp) {
-        clocks[row] = clock;
-        millis[row] = Stamps.millis(stamp);
+    int next(int clock, long stamp, List<TextColumn> columns) {
+        clocks[version] = clock;
+        millis[version] = Stamps.millis(stamp);
+        valueCount = columns.size();
+        values = valueCount > values.length ? new long[valueCount] : values;
         int size = 0;
-        for (int field = 0; field < columns.length; field++) {
-            values[field] = columns[field].next(row);
-            size += Slice.sizeOf(ColumnReader.length(values[field]));
+        for (int i = 0; i < valueCount; i++) {
+            values[i] = columns.get(i).next(version);
+            size += Slice.sizeOf(ColumnReader.length(values[i]));
         }
-        row++;
+        version++;
         return size;
     }
 
     void writeTo(ByteWriter out) {
-        for (long value : values) {
-            if (ColumnReader.length(value) == 0) {
+        for (int i = 0; i < valueCount; i++) {
+            if (ColumnReader.length(values[i]) == 0) {
                 Slice.NONE.writeTo(out);
             } else {
-                Slice.write(text, ColumnReader.offset(value), ColumnReader.length(value), out);
+                Slice.write(text, ColumnReader.offset(values[i]), ColumnReader.length(values[i]), out);
             }
         }
     }

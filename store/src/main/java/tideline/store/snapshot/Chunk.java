@@ -14,7 +14,7 @@ import tideline.clock.MalformedException;
  * @param number counts from 0, so that none is lost or repeated
  */
 record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
     enum Kind {
         /** The highest stamp, and the map. */

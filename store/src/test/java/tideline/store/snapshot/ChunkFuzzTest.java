@@ -58,7 +58,7 @@ class ChunkFuzzTest {
         CheckedRows passedOn = new CheckedRows(List.of(unpack(again.pack())).iterator());
         for (RecordState state : states) {
             passedOn.next();
-            assertEquals(state, passedOn.state());
+            assertEquals(state.reduced(), passedOn.state().reduced());
             assertEquals(state.visible(passedOn.key()), state.merge(state).visible(passedOn.key()));
         }
         assertFalse(passedOn.next());

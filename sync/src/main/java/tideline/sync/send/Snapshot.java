@@ -20,9 +20,9 @@ final class Snapshot {
     static final String FILE_PREFIX = "snapshot-";
 
     /** Left to itself, the kernel writes out gigabytes at once, and the log's next fsync waits behind them. */
-private static final long SYNC_EVERY_BYTES = 32 << 20;
+    private static final long SYNC_EVERY_BYTES = 32 << 20;
 
-private enum Phase {
+    private enum Phase {
         MAKING,
         COMPLETE,
         ABANDONED
@@ -157,7 +157,10 @@ private enum Phase {
         try {
             byte @Nullable [] chunk = wanted ? reader.nextChunk() : null;
             if (chunk != null) {
-                file.write(offset, chunk); if (offset % SYNC_EVERY_BYTES + chunk.length >= SYNC_EVERY_BYTES) { file.sync(); }
+                file.write(offset, chunk);
+                if (offset % SYNC_EVERY_BYTES + chunk.length >= SYNC_EVERY_BYTES) {
+                    file.sync();
+                }
                 return new Step(Phase.MAKING, chunk.length);
             }
         } catch (DiskFullException _) {
