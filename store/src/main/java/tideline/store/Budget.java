@@ -17,9 +17,12 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
                 Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 5, 8 * MIB, 768 * MIB), 4 << 20);
     }
 
-    /** Each needs some tens of megabytes to fold a large block, so a small heap gets few however many cores there are. */
+    /**
+     * Each needs some tens of megabytes to fold a large block, so a small heap gets few however many cores there are.
+     * A fifth of the cores are left to the log and the link, which must keep pace on one thread each.
+     */
     int foldThreads() {
-        return Math.clamp(backlogBytes / (14 * MIB), 1, Workers.CORES);
+        return Math.clamp(backlogBytes / (14 * MIB), 1, Workers.CORES - Workers.CORES / 5);
     }
 
     /** Each needs some tens of megabytes, and a quarter of the cores are left for catch-ups and compaction. */

@@ -40,7 +40,7 @@ final class Tuning implements AutoCloseable {
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
                 .setMaxBackgroundJobs(2)
-                .setMaxSubcompactions(Math.max(1, cores / 2))
+                .setMaxSubcompactions(Math.ceilDiv(cores, 3))
                 .setMaxFileOpeningThreads(Math.min(cores, 8))
                 .setAllowFAllocate(false)
                 // A sync of the log waits behind whatever the disk has been given, so it is given a little at a time.

@@ -39,6 +39,7 @@ public final class Committer {
     private final Deque<Delivery> deliveries = new ArrayDeque<>();
     private List<Delivery> logging = List.of();
     private boolean committing;
+    private boolean tookBacklog;
     private boolean deliveriesHeld;
     private boolean diskFull;
     private boolean measuringRoom;
@@ -114,7 +115,10 @@ public final class Committer {
         }
         List<Request> group = takeRequests();
         // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
-        List<Delivery> slice = diskFull && !group.isEmpty() ? List.of() : takeDeliveries();
+        // And one that has just waited for a slice of a backlog does not wait for another.
+        boolean alone = !group.isEmpty() && (diskFull || tookBacklog);
+        List<Delivery> slice = alone ? List.of() : takeDeliveries();
+        tookBacklog = slice.stream().anyMatch(Delivery::backlog);
         if (group.isEmpty() && slice.isEmpty()) {
             return;
         }
