@@ -1,5 +1,6 @@
 package tideline.store.run;
 
+import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32C;
 
 /** A Bloom filter over a run's keys. A key's three bits share one word, so a test costs one cache miss. */
@@ -8,11 +9,10 @@ final class KeyFilter {
 
     private final long[] words;
 
-    /** @param bounds as in {@link Run} */
-    KeyFilter(byte[] bytes, int[] bounds, int size) {
+    KeyFilter(int size, IntToLongFunction hashOfRow) {
         words = new long[size / KEYS_TO_A_WORD + 1];
         for (int row = 0; row < size; row++) {
-            long hash = hash(bytes, bounds[2 * row], bounds[2 * row + 1]);
+            long hash = hashOfRow.applyAsLong(row);
             words[wordOf(hash)] |= bitsOf(hash);
         }
     }

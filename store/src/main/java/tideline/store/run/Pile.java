@@ -14,6 +14,10 @@ final class Pile {
     private final ByteWriter joined = new ByteWriter();
     private int[] keyStarts = new int[4];
     private int[] stateStarts = new int[4];
+
+    /** For each distinct key in order, its offset and size, and those of its state. */
+    private int[] parts = {};
+
     private int size;
 
     /** Starts a row, whose key is to be written to {@link #keys} and whose entries to {@link #states}. */
@@ -44,7 +48,9 @@ final class Pile {
         stateStarts[size] = states.size();
         KeyOrder order = new KeyOrder(keys.buffer(), keyStarts, size);
         // Settling each key's state first tells how large the run will be, which spares it a copy.
-        int[] parts = new int[4 * order.distinctKeys()];
+        if (parts.length < 4 * order.distinctKeys()) {
+            parts = new int[4 * keyStarts.length];
+        }
         int runBytes = 0;
         for (int place = 0, part = 0; place < size; place++, part += 4) {
             int row = order.rowAt(place);
@@ -60,7 +66,7 @@ final class Pile {
             }
             runBytes += parts[part + 1] + parts[part + 3];
         }
-        Run run = gather(parts, runBytes);
+        Run run = gather(order.distinctKeys(), runBytes);
         keys.clear();
         states.clear();
         size = 0;
@@ -79,10 +85,9 @@ final class Pile {
         return place;
     }
 
-    /** @param parts for each row, the offset and size of its key, and of its state */
-    private Run gather(int[] parts, int runBytes) {
-        Rows rows = new Rows(parts.length / 4, runBytes);
-        for (int part = 0; part < parts.length; part += 4) {
+    private Run gather(int count, int runBytes) {
+        Rows rows = new Rows(count, runBytes);
+        for (int part = 0; part < 4 * count; part += 4) {
             rows.startKey().raw(keys.buffer(), parts[part], parts[part + 1]);
             rows.startState().raw(states.buffer(), parts[part + 2], parts[part + 3]);
         }

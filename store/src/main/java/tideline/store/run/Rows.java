@@ -10,8 +10,8 @@ final class Rows {
     private int size;
 
     Rows(int expectedRows, int expectedBytes) {
-        out = new ByteWriter(expectedBytes);
         bounds = new int[2 * expectedRows + 1];
+        out = new ByteWriter(expectedBytes + Integer.BYTES * bounds.length);
     }
 
     /** Starts a row, whose key is to be written to the result. */
@@ -29,9 +29,12 @@ final class Rows {
         return out;
     }
 
-    /** Hands over the buffers, so no more may be added. */
+    /** Hands over the buffer, so no more may be added. */
     Run toRun() {
         bounds[2 * size] = out.size();
-        return new Run(out.buffer(), bounds, size);
+        for (int i = 0; i <= 2 * size; i++) {
+            out.fixedInt(bounds[i]);
+        }
+        return new Run(out.buffer(), bounds[2 * size], size);
     }
 }

@@ -1,11 +1,20 @@
 package tideline.store.run;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Immutable rows with distinct keys, in order. Two arrays hold them all, so the collector has nothing to trace. */
+/**
+ * Immutable rows with distinct keys, in order. One array holds them all, so the collector has nothing to trace, and
+ * nothing to copy if it is large. After the rows come their bounds: where each one's key and state start, and then
+ * where the last ends.
+ */
 public final class Run {
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int ROWS_FILTERED_IN_ONE_SEARCH = 32;
 
     /** Larger runs are few, and building a filter for one would hold up the reader that it fell to. */
@@ -13,8 +22,7 @@ public final class Run {
 
     private final byte[] bytes;
 
-    /** Where each row's key and state start, and then where the last row ends. */
-    private final int[] bounds;
+    private final int rowBytes;
 
     private final int size;
 
@@ -22,9 +30,9 @@ public final class Run {
     private @Nullable KeyFilter filter;
     private int searches;
 
-    Run(byte[] bytes, int[] bounds, int size) {
+    Run(byte[] bytes, int rowBytes, int size) {
         this.bytes = bytes;
-        this.bounds = bounds;
+        this.rowBytes = rowBytes;
         this.size = size;
     }
 
@@ -45,18 +53,17 @@ public final class Run {
     }
 
     public long sizeBytes() {
-        return bytes.length + (long) Integer.BYTES * bounds.length;
+        return bytes.length;
     }
 
     int rowBytes() {
-        return bounds[2 * size];
+        return rowBytes;
     }
 
     /** The key of the row that has the byte at this offset. */
     byte[] keyAround(int offset) {
-        int found = Arrays.binarySearch(bounds, 0, 2 * size, offset);
-        int row = (found < 0 ? -2 - found : found) / 2;
-        return Arrays.copyOfRange(bytes, bounds[2 * row], bounds[2 * row + 1]);
+        int row = first(later -> bound(2 * later + 2) > offset);
+        return Arrays.copyOfRange(bytes, bound(2 * row), bound(2 * row + 1));
     }
 
     /** Appends the entries that the runs have for a key, if any. */
@@ -73,7 +80,7 @@ public final class Run {
     private boolean mayHold(long hash) {
         KeyFilter known = filter;
         if (known == null && ++searches > size / ROWS_FILTERED_IN_ONE_SEARCH && size <= MAX_FILTERED_ROWS) {
-            filter = new KeyFilter(bytes, bounds, size);
+            filter = new KeyFilter(size, row -> KeyFilter.hash(bytes, bound(2 * row), bound(2 * row + 1)));
         }
         return known == null || known.mayHold(hash);
     }
@@ -81,7 +88,7 @@ public final class Run {
     private void appendState(byte[] key, Joined out) {
         int row = firstAtOrAfter(key);
         if (row < size() && compare(row, key) == 0) {
-            out.add(bytes, bounds[2 * row + 1], bounds[2 * row + 2] - bounds[2 * row + 1]);
+            out.add(bytes, bound(2 * row + 1), bound(2 * row + 2) - bound(2 * row + 1));
         }
     }
 
@@ -103,7 +110,7 @@ public final class Run {
                 if (row >= untilRow) {
                     return false;
                 }
-                show(bytes, bounds[2 * row], bounds[2 * row + 1], bounds[2 * row + 2]);
+                show(bytes, bound(2 * row), bound(2 * row + 1), bound(2 * row + 2));
                 row++;
                 return true;
             }
@@ -111,20 +118,29 @@ public final class Run {
     }
 
     private int firstAtOrAfter(byte[] key) {
+        return first(row -> compare(row, key) >= 0);
+    }
+
+    /** The first row that passes a test which all later ones pass too, or else the size. */
+    private int first(IntPredicate test) {
         int low = 0;
         int high = size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (compare(middle, key) < 0) {
-                low = middle + 1;
-            } else {
+            if (test.test(middle)) {
                 high = middle;
+            } else {
+                low = middle + 1;
             }
         }
         return low;
     }
 
+    private int bound(int index) {
+        return (int) INTS.get(bytes, rowBytes + Integer.BYTES * index);
+    }
+
     private int compare(int row, byte[] key) {
-        return Arrays.compareUnsigned(bytes, bounds[2 * row], bounds[2 * row + 1], key, 0, key.length);
+        return Arrays.compareUnsigned(bytes, bound(2 * row), bound(2 * row + 1), key, 0, key.length);
     }
 }
