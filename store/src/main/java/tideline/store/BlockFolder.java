@@ -39,9 +39,11 @@ final class BlockFolder {
             }
         }
         workers.forEach(large, block -> {
-            block.verify();
             if (hasRoom()) {
+                // Folding decodes the block, and that verifies it.
                 put(block, Fold.blocks(List.of(block)));
+            } else {
+                block.verify();
             }
         });
     }

@@ -106,7 +106,10 @@ public final class Block {
         }
     }
 
-    /** Decodes the block. The first call after {@link #verify} usually gets that one's work for nothing. */
+    /**
+     * Decodes the block, which proves all that {@link #verify} does. The first call after that one usually gets its work
+     * for nothing.
+     */
     public Batch batch() {
         SoftReference<Batch> kept = spare;
         spare = null;
