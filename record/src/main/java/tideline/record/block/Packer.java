@@ -49,9 +49,11 @@ final class Packer implements AutoCloseable {
             return;
         }
         int evenBytes = Bits.bytesFor((long) width * values.length);
+        // Even widths are the quickest to read, so anything else has to save a hundredth.
+        int bytesToBeat = evenBytes - evenBytes / 100;
         boolean packed = width <= MAX_CROWDED_WIDTH
-                ? tryCrowding(values, least, width == 3 ? 4 : width, evenBytes)
-                : tryBuckets(values, least, evenBytes);
+                ? tryCrowding(values, least, width == 3 ? 4 : width, bytesToBeat)
+                : tryBuckets(values, least, bytesToBeat);
         if (!packed) {
             out.oneByte(width).raw(even(values, least, width), 0, evenBytes);
         }

@@ -94,9 +94,7 @@ final class TemplateTable {
         void add(int row) {
             if (marks.length > 0) {
                 if (size == rows.length) {
-                    long expected = (size + 1L) * valueCount / added;
-                    resize(Math.min(
-                            size == 0 ? FIRST_CAPACITY : (int) expected + size / 2, size + 1 + valueCount - added));
+                    grow();
                 }
                 rows[size] = row;
             }
@@ -117,6 +115,12 @@ final class TemplateTable {
                 }
                 Series.write(numbers[hole], rows, writer.origins, writer.packer);
             }
+        }
+
+        /** To the size that its share so far suggests, which is exact for a column with one template. */
+        private void grow() {
+            int expected = size == 0 ? FIRST_CAPACITY : (int) ((size + 1L) * valueCount / added) + size / 2;
+            resize(Math.min(expected, size + 1 + valueCount - added));
         }
 
         private void resize(int capacity) {
