@@ -1,7 +1,7 @@
 package tideline.lab.bench;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
@@ -19,6 +19,7 @@ final class BlocksBench extends Benchmark {
     private static final int WARM_UP_SECONDS = 600;
 
     private static final long ROUND_NANOS = 1_500_000_000;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     @Option(names = "--writes", description = "How many writes to pack. They are all held in memory.")
     private int count = 4 * Block.MAX_WRITES;
@@ -61,15 +62,18 @@ final class BlocksBench extends Benchmark {
         Progress.say("timing %s", name);
         nanosEach(pass); // for the compiler's sake
         report.put(name + "_cpu_nanos_per_write", nanosEach(pass));
+        long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+        pass.run();
+        long allocated = THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
+        report.put(name + "_allocated_bytes_per_write", (double) allocated / count);
     }
 
     private double nanosEach(Runnable pass) {
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long startNanos = threads.getCurrentThreadCpuTime();
+        long startNanos = THREADS.getCurrentThreadCpuTime();
         long writes = 0;
-        for (; threads.getCurrentThreadCpuTime() - startNanos < ROUND_NANOS; writes += count) {
+        for (; THREADS.getCurrentThreadCpuTime() - startNanos < ROUND_NANOS; writes += count) {
             pass.run();
         }
-        return (double) (threads.getCurrentThreadCpuTime() - startNanos) / writes;
+        return (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / writes;
     }
 }
