@@ -60,13 +60,9 @@ trimmed snapshot has only what survived, and is *smaller* than the delta even af
 
 The gain also shrinks as ids outnumber writes. Choosing a snapshot for a long gap on a slow link would be a good next step.
 
-## Snapshots at size, and what is left behind
+## What is left behind
 
-We scaled nine hours down by ten: 10 million preloaded assets, then 97 million writes. The full snapshot was 538 MB (190
-CPU-seconds to make, 60 to install) and the trimmed one 188 MB. That is **35%, and the target was 25%**. Nine hours bring
-a new reading to nearly every asset and rewrite most defects, so trimming saves little but the assets' first puts.
-
-`bin/tideline bench residue` measures what stays for good, in snapshot bytes, beside 41 for a live record:
+[snapshots.md](snapshots.md) has snapshots at size. `bin/tideline bench residue` measures what stays for good, in snapshot bytes, beside 41 for a live record:
 
 | | `keep` | `latest` |
 |---|---|---|

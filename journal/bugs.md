@@ -39,3 +39,5 @@
 | With 2.4 million restarts still in the log, each handshake held the protocol thread for 1.1 s | `bench restarts` | the index is searched from its end: 27 ms |
 | With no TLS and no `--fleet`, a fleet whose depots were wiped or restored several times refused its old trains for good | the simulator: 4 of 100,000 seeds | a fleet is known by its depots' settings, which outlive their disks ([empty-disk.md](empty-disk.md)) |
 | A depot's feed rested after a beat that it had cut short, so its trains lagged on idle links once writes outran the beats | the simulator: 5 of 100,000 seeds, first put down to slow links | it rests only once it has reached the end of the log |
+| While a depot made a large snapshot its own writes fell 13 s behind: twenty threads of low priority took the lineage's lock for every entry | `bench snapshot` at full size, and a flight recording | each thread looks a clock up once ([snapshots.md](snapshots.md)) |
+| A hostile page could repeat one long value a million times, and so unpack to gigabytes | reading the decoder while rewriting it | names and values count against one bound |

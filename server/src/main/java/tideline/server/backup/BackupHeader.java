@@ -13,7 +13,7 @@ import tideline.log.UnknownFormatException;
  * @param map exactly the writes that it holds
  */
 public record BackupHeader(String replica, long takenMillis, byte[] memo, ClockMap map) {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     byte[] toBytes() {
         ByteWriter out = new ByteWriter()
