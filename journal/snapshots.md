@@ -82,3 +82,12 @@ Left untried, for about 1% and 4%: predicting a far tick from its stamp, and one
 
 A cut loses the chunk in flight, which was a whole page. Pages stay large, for the vocabulary's sake, and travel in parts of a 256th of
 what went before, from 16 to 256 KB. A resumed offer no longer repeats its two maps. What remains is mostly the handshake.
+
+| ten cuts of a 30.7 MB snapshot (2 million assets, `--rate 0`), one run each | sent again |
+|---|---|
+| before, of 38.8 MB | 8% |
+| at 50 Mbit/s | 1.0 MB, 3.3% |
+| uncapped | 1.9 MB, **6.2%** |
+
+We take the difference to be what a reset throws out of the receiver's socket, which only a link faster than the train can fill.
+A cut's cost hardly grows with the snapshot, so only one this small misses the target of 5%.
