@@ -75,17 +75,17 @@ public final class Lineage {
         return ordinal < 0 ? null : writerAt(ordinal);
     }
 
-    /** The last tag of each of one writer's clocks among these spans. */
-    public synchronized List<Tag> lastTagsOf(String writer, Spans spans) {
-        List<Tag> tags = new ArrayList<>();
+    /** Those of the tags that are one writer's. Asking for each would fight other threads for the lock as often. */
+    public synchronized List<Tag> writtenBy(String writer, List<Tag> tags) {
+        List<Tag> own = new ArrayList<>();
         int number = writerNumbers.getOrDefault(writer, -1);
-        for (int i = 0; i < spans.size(); i++) {
-            int ordinal = (int) ordinalsFromOne.get(spans.clock(i)) - 1;
+        for (Tag tag : tags) {
+            int ordinal = (int) ordinalsFromOne.get(tag.clock()) - 1;
             if (ordinal >= 0 && packed[starts[ordinal] + 1] >>> 32 == number) {
-                tags.add(new Tag(spans.clock(i), spans.lastTick(i)));
+                own.add(tag);
             }
         }
-        return tags;
+        return own;
     }
 
     public synchronized int size() {

@@ -79,6 +79,12 @@ public final class Spans {
         return lastTicks[index];
     }
 
+    public List<Tag> lastTags() {
+        Tag[] tags = new Tag[size()];
+        Arrays.setAll(tags, i -> new Tag(clocks[i], lastTicks[i]));
+        return Arrays.asList(tags);
+    }
+
     /** Negative if the clock has no writes here. */
     public int indexOf(long clock) {
         return Arrays.binarySearch(clocks, clock);

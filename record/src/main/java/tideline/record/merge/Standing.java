@@ -29,7 +29,7 @@ public final class Standing {
     private static final int WRITE_BYTES = 80;
 
     /** The writer's own writes, which stand here under the clocks of its earlier runs. */
-    private final List<Tag> own = new ArrayList<>(0);
+    private final List<Tag> own;
 
     /** Highest stamp last, so the last is the one shown. Under no name are the claims that the record exists. */
     private final Map<Slice, List<Tag>> byField = new LinkedHashMap<>();
@@ -49,10 +49,8 @@ public final class Standing {
                 }
             }
             add(names, version.tag());
-            if (writer.equals(lineage.writerOf(version.clock()))) {
-                own.add(version.tag());
-            }
         }
+        own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
     }
 
     /** About how much memory it takes. It keeps no values, nor anything else of the state that it was made from. */

@@ -53,7 +53,8 @@ public final class Confirmations {
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
     public ClockMap ownPartOf(List<Block> blocks) {
         List<Tag> own = new ArrayList<>();
-        blocks.forEach(block -> own.addAll(context.lineage().lastTagsOf(context.name(), block.spans())));
+        blocks.forEach(block -> own.addAll(
+                context.lineage().writtenBy(context.name(), block.spans().lastTags())));
         return ClockMap.of(own);
     }
 
