@@ -23,7 +23,7 @@ public final class Feed {
     /** Long enough for blocks that fit a 5 Mbit/s link at the full rate, and short of a second's staleness. */
     private static final long BEAT_MILLIS = 200;
 
-    private static final int MOST_BEATS = 8;
+    private static final int MOST_BEATS = 256;
 
     private record Beat(List<Block> blocks, long next, long sizeBytes) {}
 
