@@ -41,3 +41,5 @@
 | A depot's feed rested after a beat that it had cut short, so its trains lagged on idle links once writes outran the beats | the simulator: 5 of 100,000 seeds, first put down to slow links | it rests only once it has reached the end of the log |
 | While a depot made a large snapshot its own writes fell 13 s behind: twenty threads of low priority took the lineage's lock for every entry | `bench snapshot` at full size, and a flight recording | each thread looks a clock up once ([snapshots.md](snapshots.md)) |
 | A hostile page could repeat one long value a million times, and so unpack to gigabytes | reading the decoder while rewriting it | names and values count against one bound |
+| When several of the feed's beats were first sent together, one that was read just after a repacking overlapped the one before, and joining them stopped the depot | the simulator, before it was released | such a beat is not kept |
+| A read of the log that went from memory back to a file just repacked could give a write twice | reading the code, after the row above | the read stops at the overlap |

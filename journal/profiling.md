@@ -32,8 +32,8 @@ work at a low priority (`60e5565`, which also folds a block while it is still de
 heap when idle. A trace of the remaining slow calls shows no pattern by record or by moment. The target of 25 ms is still missed.
 
 **A storm's cost is not in the backlog.** Stored blocks go out untouched. What the depot pays for is its own live writes, TLS, and
-joining the small blocks at the end of its log once for every train: a third of the shipping threads' samples. Sharing that joined
-tail is the next thing to try.
+joining the small blocks at the end of its log once for every train: a third of the shipping threads' samples. That joined
+tail is now shared: see [storm.md](storm.md).
 
 **A binary search is not cheap when a probe is.** With 1,000 restarts of every writer inside the log, a handshake took 1.1 s, 90% of it in
 `Log.find`: to compare a map with an old checkpoint is to walk the lineage back that far. Galloping back from the newest end (`0206224`) took it to 27 ms.

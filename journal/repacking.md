@@ -20,3 +20,18 @@ Joining once wins: about 0.06 of a core at 30,000 writes a second, for 27% to 86
 use old offsets in it. A segment sealed just before a restart is never repacked, because finding such segments would mean reading the log.
 
 **A wrong guess.** Blocks over 1 MB decoded were first left alone as large enough. That is only 7,000 railway writes, at 13 bytes each. The bound is now 3 MB.
+
+## The end of the log
+
+The open segment is not yet repacked, and every returning train must pass through it. `storm --trains 10 --writes 3000000` on 8 cores of a
+shared machine, one run each. Seconds of the depot's CPU, from a profile:
+
+| | run's length | joining and choosing, for each train | joining once, for the feed | repacking | link bytes a write |
+|---|---|---|---|---|---|
+| join for each train that is over 1.6 s behind (`27aba19`) | 34 s | **3.2** | 1.0 | 1.4 | 8.86 |
+| the same, repacking sooner: segments of 512 KB (`9a12995`) | 41 s | 0.8 | 1.4 | 1.5 | 8.81 |
+| keep the last 4 MB of the feed's beats, and serve all trains from them | 54 s | 0.9 | 1.7 | 2.2 | 8.80 |
+
+The middle columns grow with the run's length, which followed the machine's load. Both ways of joining once do away with the cost for each train.
+Keeping the beats won because small segments cost elsewhere: each has a checkpoint of 2,400 clocks, 19 KB in memory, and a six-hour log would
+have eight times as many. That was worked out, not measured.
