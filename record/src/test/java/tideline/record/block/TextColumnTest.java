@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -115,6 +116,13 @@ class TextColumnTest {
         } else {
             assertThrows(MalformedException.class, () -> unpack(packed, values.size(), ColumnReader::values));
         }
+    }
+
+    @Test
+    void aHoleCannotCutAnEscapeShort() {
+        List<String> values = new ArrayList<>(Collections.nCopies(10, "\"\\uab05\""));
+        values.add("\"\\uab5\"");
+        assertThrows(MalformedException.class, () -> unpack(pack(values), values.size(), ColumnReader::values));
     }
 
     private static void assertBitsEach(int most, IntFunction<String> valueOfRow) {
