@@ -54,6 +54,12 @@ class BlocksTest {
     }
 
     @Test
+    void bodiesThatPackWellMakeBlocksThatAreStillSmallDecoded() {
+        List<Block> blocks = assertSurvive(10, i -> List.of(Field.of("text", '"' + (i + " ").repeat(500_000) + '"')));
+        assertTrue(blocks.stream().allMatch(block -> block.rawBytes() < 8 << 20), blocks::toString);
+    }
+
+    @Test
     void bodiesThatAreAllNamesFit() {
         assertSurvive(40, i -> List.of(Field.of(i + "€".repeat(340_000), "0")));
         assertSurvive(7, i -> names(i, 80_000).map(name -> Field.of(name, "0")).toList());
