@@ -33,7 +33,9 @@ import tideline.server.disk.Trees;
  * </pre>
  */
 public final class DataFolder implements Closeable {
-    private static final String FORMAT = "1";
+    /** Rises with any format inside the folder, or an older block would be taken for damage and set aside. */
+    private static final String FORMAT = "2";
+
     private static final String IDENTITY = "replica.properties";
 
     /** POSIX drops a process's lock when any of its handles on the file closes, so a second must never be opened. */
