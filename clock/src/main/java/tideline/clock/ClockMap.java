@@ -80,7 +80,7 @@ public final class ClockMap {
 
     /** The part of this map that one writer wrote. */
     public ClockMap writtenBy(String writer, Lineage lineage) {
-        return keep(i -> writer.equals(lineage.writerOf(clocks[i])));
+        return of(lineage.writtenBy(writer, heads()));
     }
 
     /**
