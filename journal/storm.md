@@ -59,7 +59,7 @@ with 85 MB, and pause nine times a second. `-XX:GCTimeRatio=99` lets the heap gr
 A verdict also made an object of each of 2,400 heads, several times over, and now makes none (`e9f0185`).
 With a log of 6.5 to 9 million writes, p99 was 2.3 to 3.2 ms in three runs on 8 cores, and **5.0 and 5.1** on a freshly started 32-core machine. We do not know why they differ.
 
-`restarts` took its p99 from 200 handshakes, so it was the second slowest. It now times 2,000.
+`restarts` took its p99 from 200 handshakes, so it was the second slowest. It now times 1,000.
 
 ## Single writes
 

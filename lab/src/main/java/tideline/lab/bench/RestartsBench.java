@@ -16,8 +16,8 @@ final class RestartsBench extends Benchmark {
     /** In every run, so that ticks are as long to write down whatever the number of restarts. */
     private static final int WRITES_SINCE = 1_800_000;
 
-    private static final int WARM_UP_HANDSHAKES = 500;
-    private static final int TIMED_HANDSHAKES = 2_000;
+    private static final int WARM_UP_HANDSHAKES = 300;
+    private static final int TIMED_HANDSHAKES = 1_000;
 
     @Option(names = "--restarts", description = "How often each writer has restarted.")
     private int restarts = 1_000;
