@@ -97,3 +97,22 @@ def every_depot_wiped(trial):
     fleet.heal()
     trial.converges("every depot was wiped")
     trial.equal("durability", one.get("/v1/digest").json["records"], 6, "records in the end")
+
+
+@scenario(seconds=35)
+def root_wiped_again_and_again(trial):
+    """Each of the root's disks meets a train of its own, and no two trains meet before the end."""
+    fleet = trial.fleet
+    root, disks = fleet.depot("root").start(), []
+    for n in range(4):
+        train = fleet.train(f"train-{n}").dials(root)
+        fleet.start(train)
+        train.shows(mark(root, f"root{n}"))
+        root.shows(mark(train, train.label))
+        train.links[root].cut()
+        root.kill()
+        disks.append(root.copy_disk())
+        root.lose_disk(disks[0] if n == 3 else None).start()
+    fleet.heal()
+    trial.converges("three wipes and a restore")
+    trial.equal("durability", root.get("/v1/digest").json["records"], 8, "records in the end")
