@@ -11,7 +11,7 @@ A full snapshot had never been timed to its end.
 | to an empty disk | not finished | 104 s, 4,948 MB |
 
 That is one run on a quiet 32-core machine, and more was gained after it: [BENCHMARKS.md](../BENCHMARKS.md) has the last figures.
-All else here is at a tenth of the size, on 4 to 6 cores of a busy machine, where the same run's CPU time varied from 40 to 67 s.
+Unless it says otherwise, all else here is at a tenth of the size, on 4 to 6 cores of a busy machine, where the same run's CPU time varied from 40 to 67 s.
 Bytes are exact, and all from one store.
 
 ## The stall was a lock
@@ -27,18 +27,18 @@ Two smaller causes were behind it:
 - The spool was never synced, so the kernel wrote it out in one burst. In a trial with 1.2 GB, another file's fsync waited for
   221 ms, and for 93 when the spool was synced as it grew. It now is. That this was the full snapshot's 0.7 s batch is a guess.
 - While a train uploads 2 million writes, the depot's `keep` writes must read through their runs on the heap, and fall behind for those
-  three seconds: 0.4 s at worst in a small run, against 0.1 s with a small upload. **That is still so.**
+  three seconds: 0.4 s at worst in a small run, against 0.1 s with a small upload. **That is still so**, and is our best guess at the 1.3 s above.
 
 ## Speed
 
 The train is the limit: its workers had 3.2 of its 4 cores throughout, and the depot finished making the snapshot 13 s early.
 
 - A page is written and read with no object for an entry, and is read row by row, straight into the file. A third of the train's work
-  is now RocksDB's, half of that LZ4. Installing took 31 CPU-seconds and now takes 13 to 20.
+  is now RocksDB's, half of that LZ4. Installing took 31 CPU-seconds and now takes 13 to 22.
 - Rows are trimmed before they are reduced. An asset's first put is then gone before anything takes it apart.
 - The reducer makes no object for a field, which compaction gains from too.
 - The compiler never inlines a method of an exception class, so `MalformedException.unless` was a call for every byte read.
-- Making a snapshot took 95 CPU-seconds and now takes 40 to 60. The profile is flat: the largest part is RocksDB's iterator.
+- Making a snapshot took 95 CPU-seconds and now takes 40 to 62. The profile is flat: the largest part is RocksDB's iterator.
 
 We did not build two designs that avoid work. Skipping the files that the receiver's map covers gains nothing once compaction has
 mixed old rows with new. Keeping pages as a tier of the store would spare the train RocksDB's third, but every read would decode a page.
@@ -54,8 +54,8 @@ reading, 260 for a defect and 247 for the rest of an asset, of which the note is
 | their tags and stamps; 82% follow the track | 24.7 | 20 |
 | 2.4 million defects: values | 47.3 | 47.0 |
 | their vocabulary, again in each page | 4.2 | 0 |
-| their 3.0 million versions' and 8.9 million removals' tags, stamps and shapes | 38.0 | 28 |
-| **trimmed**, with rounding | **150** | **131** |
+| their 3.0 million versions' and 8.9 million removals' tags, stamps and shapes | 37.2 | 28 |
+| **trimmed** | **150** | **131** |
 | the assets' first puts: values | 311.5 | 309 |
 | their vocabulary and tags | 21 | 0 |
 | **full** | **483** | **440** |
@@ -74,7 +74,7 @@ So the target of 25% is missed, and a perfect codec would miss it too. Only a wo
 | a column for each name, not for each shape: notes had two vocabularies in each page | 150.2 | 483 |
 
 **Removals cannot be left out**, even those whose values the receiver never held. It may later be the source for a replica that does hold
-them. They are 27 MB, so without them the ratio would still be 27%.
+them. They are 26 MB, so without them the ratio would still be 27%.
 
 Left untried, for about 1% and 4%: predicting a far tick from its stamp, and one vocabulary for all pages, which would make them depend on one another.
 
@@ -91,3 +91,22 @@ what went before, from 16 to 256 KB. A resumed offer no longer repeats its two m
 
 We take the difference to be what a reset throws out of the receiver's socket, which only a link faster than the train can fill.
 A cut's cost hardly grows with the snapshot, so only one this small misses the target of 5%.
+
+## Sixteen at once
+
+| a tenth of the size, on the quiet machine, one run each (`42631e4`) | one train | sixteen |
+|---|---|---|
+| seconds until all are current | 6.4 | 24.7 |
+| the depot's CPU seconds, live writes included | 72 | 114 |
+| its slowest batch, ms | 66 | 268 |
+| a train's own backlog is safe, s | 0.6 | 2.2 |
+| a train's clients, write p99 ms | 25 | **364** |
+
+We changed nothing for the upload's sake. It had taken 6.5 s on an overloaded machine, and when it shared the lineage's lock with the
+snapshot's threads. The sixteen trains share 24 cores here, and not 64, which is the likely reason for their clients' latency.
+
+## The benchmark
+
+Preparing the full history takes 325 s, and the run 50 GB of disk. It used to wait for the depot to stop compacting before the empty train
+too, which took 260 s on one core. It now waits only after the preparation, so the full snapshot is made while the depot compacts.
+The digest reads every record on one thread, so runs at full size do without it, and check a sample.
