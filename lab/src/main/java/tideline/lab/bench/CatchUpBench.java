@@ -1,6 +1,7 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -11,6 +12,9 @@ import tideline.lab.fleet.ReplicaProcess;
 final class CatchUpBench extends Benchmark {
     /** How long a train that is about to fall off the log has left: 5 h 58 min against 6 h. */
     private static final int MARGIN_SECONDS = 120;
+
+    /** A quiet store flushes once a minute, and only then goes back to compacting promptly. */
+    private static final Duration UNTIL_NEXT_FLUSH = Duration.ofSeconds(65);
 
     @Option(names = "--writes", description = "The backlog. Ten minutes are 18 million.")
     private long writes = 18_000_000;
@@ -29,6 +33,9 @@ final class CatchUpBench extends Benchmark {
 
     @Option(names = "--full-log", description = "The log's retention is two minutes more than the outage.")
     private boolean fullLog;
+
+    @Option(names = "--aftermath", description = "Waits for the compaction that the train put off, and counts its CPU.")
+    private boolean aftermath;
 
     @Mixin
     private final LinkOptions link = new LinkOptions();
@@ -51,7 +58,19 @@ final class CatchUpBench extends Benchmark {
         if (fullLog) {
             report.put("writes_truncated_meanwhile", oldestTicks(depot) - oldestBefore);
         }
+        if (aftermath) {
+            reportAftermath(site, homecoming.trains().getFirst(), report);
+        }
         Agreement.check(site, report);
+    }
+
+    /** A train that is current may have put off some compaction, and that is part of the price. */
+    private static void reportAftermath(Site site, Train train, Report report)
+            throws IOException, InterruptedException {
+        Meter meter = new Meter(train.replica());
+        Thread.sleep(UNTIL_NEXT_FLUSH);
+        site.awaitIdle();
+        report.put("train_cpu_seconds_afterwards", meter.cpuSeconds());
     }
 
     private ReplicaProcess prepare(Site site) throws IOException, InterruptedException {
