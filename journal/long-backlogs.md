@@ -1,0 +1,46 @@
+# A long backlog: from 4.5 to 10 million writes a second
+
+**The problem.** 5 h 58 min of writes took 144 s against a target of 120, with half of 28 cores idle, and the train's own clients
+waited up to a second. We had blamed flushes that take turns within a 2 GB heap. That was wrong.
+
+Each figure is one run of 150 to 250 million writes. "Quiet" is an otherwise idle 32-core machine, with the train on 28 cores.
+"Busy" is 10 cores of a shared one, where runs of one commit differ by a fifth.
+
+| step | quiet, million a second | busy | the train's worst read |
+|---|---|---|---|
+| before | 4.5 (at 644 million) | 2.4 | 540 ms |
+| 3 GB heap, a second pool for flushes, rare compaction (`8e40dfc`) | 6.5 | 3.1 | 470 |
+| the same in 2 GB | 6.8 | 2.9 | 520 |
+| a message's blocks side by side, new files kept cached, a faster decoder (`91c6263`), in 2.5 GB | 9.3 | 4.6 to 5.9 | 70 |
+| a fifth of the cores left free | 10.6 | | 110 |
+
+**The limit was the link's window.** Runs two and a half times as large bought nothing, and cost 1 GB. A message is confirmed only when
+it is folded and logged, 16 MB may be unconfirmed, and a message's two blocks were folded one after the other. So at most 14 cores could
+fold, and none while a flush held them all. Now blocks are folded side by side, and a flush gets two thirds of the threads. A pool of its own for flushes
+did that too, but with more threads than cores every collection waited 2 ms at the median for one that was off its core.
+
+**Reads were going to the disk.** RocksDB's file writer tells the kernel to forget what it wrote, so the newest rows were the coldest, and were
+read from a disk that the catch-up kept busy. Half of the time that reads spent in the store was in `pread`. Neither Java nor C can turn that off, so
+`TableWriter` calls the C++ constructor by its symbol, and does without if the symbol is gone. Compaction's kernel time fell from about 50 s to 6,
+helped by a `malloc` arena for each core.
+
+**Compacting rarely.** Each round rewrites all the older rows. During a backlog it now waits for 4 GB of new files, not 1 GB or 128 files:
+
+| 250 million writes, quiet | seconds | compaction's CPU seconds, to its end |
+|---|---|---|
+| as in steady state | 24.4 | 190 |
+| rarely | 23.6 | 90 |
+
+Some of that work now comes after the train is current, so `bench catch-up --aftermath` counts it. A read may meet fifty layers of
+files, which filters make cheap, except for a contended record, which is in every one. So a flush reads such a record (over 128 entries) and writes it whole.
+
+**What gained nothing.**
+- Writing rows to their sorted places, in place of fetching them in sorted order: 268 to 286 ns a write against 289 to 298. Not worth its code.
+- The compiler's default inlining: 280 against 290 ns, for twice the compiler's work in a cold train.
+- We estimated, and did not build, a pass that drops overwritten readings before they are sorted. It must decode twice, and `keep` writes are a
+  third of what remains, so it would save about a quarter, and only while ids are few.
+
+**What is left.** A write costs about 1.8 µs: nearly half in decoding and folding, a third in writing files, and the rest mostly in compaction. On 28 cores
+the collector stops everything for 15% of the time. Runs are large arrays, and G1 answers each one that takes it past its threshold with a pause,
+about 15 of them for each cycle that frees anything. ZGC made as many pauses, shorter, and was no faster. Runs outside the heap would
+end that, at the price of counting references to them; we did not build it.
