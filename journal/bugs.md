@@ -44,3 +44,4 @@
 | When several of the feed's beats were first sent together, one that was read just after a repacking overlapped the one before, and joining them stopped the depot | the simulator, before it was released | such a beat is not kept |
 | A read of the log that went from memory back to a file just repacked could give a write twice | reading the code, after the row above | the read stops at the overlap |
 | A change of block format left the data folder's version as it was, so a folder with older blocks would have been opened instead of refused | reading the runbook's rule on upgrades, before any release | the folder's version rose too |
+| A lone depot that lost its disk and came back on another `--listen` port, behind the same `--peer` address, was refused for good. New with fleets known by their depots' settings. | the independent check | A member remembers which depot answered at each of its peers' addresses. |

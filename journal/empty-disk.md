@@ -49,6 +49,7 @@ the same settings sends them exactly the same bytes, so we must refuse both or n
 *demand* a refusal. It now demands convergence, and the namesake that must be refused has an address of its own.
 
 **The price.** Two fleets with no TLS and no `--fleet` merge if a train is sent to the wrong one and they have a depot with identical settings, such as
-a lone `depot-1` on `0.0.0.0:7500`. The second rule caught that if both had been running. And a lone depot that is wiped *and* moved to another
-`--listen` address is a new fleet once it takes a write. Under TLS, or with a name, neither applies, and the runbook uses both.
+a lone `depot-1` on `0.0.0.0:7500`. The second rule caught that if both had been running. And a lone depot that is wiped *and* given another
+`--listen` address was a new fleet once it took a write. The independent check showed that this was a step back, so a member now also knows a depot
+by its name at the address that it dials. Only if that changes too is it a new fleet. Under TLS, or with a name, neither applies, and the runbook uses both.
 The set costs 8 bytes a depot in each greeting, and is bounded at 1,000 settings, past and present.

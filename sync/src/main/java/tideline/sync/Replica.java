@@ -31,7 +31,6 @@ import tideline.sync.receive.Installation;
 import tideline.sync.receive.Sink;
 import tideline.sync.receive.Turn;
 import tideline.sync.send.Source;
-import tideline.sync.wire.Membership;
 
 /**
  * One copy of the database, and its links to others. It only decides: time, randomness, threads, disk and network are
@@ -73,7 +72,7 @@ public final class Replica {
         Installation installation = new Installation(context, counters, committer, applier, confirmations, shown);
         source = new Source(context, counters, leases, confirmations, new Upkeep(context, leases, confirmations));
         sink = new Sink(context, counters, committer, applier, confirmations, new Turn(), installation);
-        fleet = new Fleet(context, memo == null ? Membership.NONE : memo.membership());
+        fleet = new Fleet(context, memo);
         salvager = new Salvager(context, committer, applier, confirmations);
         standing = new Standing(context, fleet, salvager, memo == null || memo.restoring());
         memoKeeper = new MemoKeeper(context, memo, this::memo);
@@ -167,6 +166,7 @@ public final class Replica {
         return new Memo(
                 standing.needsRestoring(),
                 fleet.membership(),
+                fleet.contacts(),
                 source.confirmations().confirmed(),
                 source.leases().all());
     }

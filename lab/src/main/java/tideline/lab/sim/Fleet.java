@@ -91,9 +91,14 @@ final class Fleet {
     /** A replica on an empty disk, which starts once time does.  */
     Machine add(Settings settings) {
         Machine machine = build(settings);
-        byAddress.put(Objects.requireNonNull(settings.address()), machine);
+        forward(Objects.requireNonNull(settings.address()), machine);
         timeline.after(0, machine::start);
         return machine;
+    }
+
+    /** Whoever dials this address now reaches this machine. */
+    void forward(String address, Machine machine) {
+        byAddress.put(address, machine);
     }
 
     /** Starts a second replica on a copy of another's disk, under the same name. Nobody dials it. */

@@ -200,6 +200,21 @@ class IdentityTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void soIsOneThatHasNewSettingsTooButAnswersWhereItAlwaysDid() {
+        train.cutPower();
+        fleet.scrap(depot);
+        Machine replacement = fleet.add(new Settings("depot-1", Role.DEPOT, "new-port", List.of(), null));
+        fleet.forward("depot-1", replacement);
+        fleet.runUntil(replacement::isUp);
+        save(replacement, 3);
+
+        train.start();
+
+        finish();
+        assertEquals(8, train.shown().size());
+    }
+
+    @RepeatedTest(SEEDS)
     void aNamesakeOfTheTrainsDepotAtAnotherAddressIsRefused() {
         DiskImage trainsDisk = train.backUp();
         fleet.scrap(train);

@@ -2,31 +2,42 @@ package tideline.sync.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import tideline.sync.Role;
 import tideline.sync.Settings;
 import tideline.sync.local.Context;
+import tideline.sync.local.Memo;
+import tideline.sync.local.Memo.Contact;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Membership.Stage;
 
 /**
  * Keeps two fleets' data apart, with no registry. A fleet is known by its depots, and a depot by its settings, which
  * are all that outlives its disk. Two replicas with data are strangers if they know no depot in common. A fleet that is
- * wiped and founded again has the same depots, so its old members always know it. journal/empty-disk.md has the cases.
+ * wiped and founded again has the same depots, so its old members always know it. If one has new settings as well,
+ * whoever dials it still knows it by its name at that address. journal/empty-disk.md has the cases.
  */
 public final class Fleet {
     private final Context context;
     private final Membership bySettings;
+    private final List<Contact> contacts = new ArrayList<>();
     private Membership membership;
 
-    public Fleet(Context context, Membership saved) {
+    public Fleet(Context context, @Nullable Memo saved) {
         this.context = context;
         Settings settings = context.settings();
         bySettings =
                 new Membership(Stage.NEW, settings.fleet(), context.isDepot() ? List.of(hash(settings)) : List.of());
-        membership = bySettings.plus(saved);
+        membership = bySettings;
+        if (saved != null) {
+            membership = bySettings.plus(saved.membership());
+            contacts.addAll(saved.contacts());
+            contacts.removeIf(contact -> !settings.peers().contains(contact.address()));
+        }
     }
 
     public Membership membership() {
@@ -36,9 +47,32 @@ public final class Fleet {
         return membership;
     }
 
+    public List<Contact> contacts() {
+        return List.copyOf(contacts);
+    }
+
     /** This depot has left restoring with nobody to catch up from. */
     void found() {
         membership = membership.atLeast(Stage.FOUNDED);
+    }
+
+    /**
+     * Takes a depot for one of ours if one of that name has answered there before. It has already judged this replica
+     * by its greeting, and will refuse it once more.
+     */
+    void recognise(Contact contact, Membership their) {
+        Membership our = membership();
+        if (contacts.contains(contact) && their.isCommitted() && !our.isNamedApartFrom(their)) {
+            membership = our.plus(their);
+        }
+    }
+
+    /** For a depot that this replica has dialled, and that has let it join. */
+    void remember(Contact contact) {
+        if (!contacts.contains(contact)) {
+            contacts.removeIf(former -> former.address().equals(contact.address()));
+            contacts.add(contact);
+        }
     }
 
     /** @param certified whether the fleet's own authority vouches for the peer */
@@ -55,8 +89,11 @@ public final class Fleet {
     void join(Membership their, Role theirRole) {
         Membership our = membership();
         int seniority = our.overlaps(their) ? 0 : rank(our, context.settings().role()) - rank(their, theirRole);
-        if (seniority <= 0) {
-            membership = (seniority < 0 ? bySettings : our).plus(their);
+        if (seniority < 0) {
+            contacts.clear();
+            membership = bySettings.plus(their);
+        } else if (seniority == 0) {
+            membership = our.plus(their);
         }
     }
 

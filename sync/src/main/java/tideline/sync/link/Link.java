@@ -8,6 +8,7 @@ import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
+import tideline.sync.local.Memo.Contact;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
@@ -77,6 +78,9 @@ final class Link implements Connection.Listener, Peer {
             return false;
         }
         parts.fleet().join(their, role());
+        if (address != null) {
+            parts.fleet().remember(new Contact(address, name()));
+        }
         return true;
     }
 
@@ -255,6 +259,9 @@ final class Link implements Connection.Listener, Peer {
     }
 
     private boolean admit(Membership their) {
+        if (address != null) {
+            parts.fleet().recognise(new Contact(address, name()), their);
+        }
         boolean admitted =
                 parts.fleet().admits(their, Objects.requireNonNull(connection).provenName() != null);
         if (!admitted) {

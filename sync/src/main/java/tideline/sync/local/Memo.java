@@ -14,12 +14,16 @@ import tideline.sync.wire.Membership;
  * The little that a replica remembers besides its writes, in one checksummed file. Losing it is safe: the replica is
  * then restoring, and keeps its log until peers have confirmed it again.
  *
+ * @param contacts the depots of its fleet that have answered at its peers' addresses
  * @param confirmed this replica's own writes that some peer has
  */
-public record Memo(boolean restoring, Membership membership, ClockMap confirmed, List<Lease> leases) {
+public record Memo(
+        boolean restoring, Membership membership, List<Contact> contacts, ClockMap confirmed, List<Lease> leases) {
 
     public static final String FILE = "memo";
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
+
+    public record Contact(String address, String name) {}
 
     public record Lease(String holder, long position) {}
 
@@ -39,6 +43,7 @@ public record Memo(boolean restoring, Membership membership, ClockMap confirmed,
             return new Memo(
                     in.bool(),
                     Membership.readFrom(in),
+                    in.list(_ -> new Contact(in.string(), in.string())),
                     ClockMap.readFrom(in),
                     in.list(_ -> new Lease(in.string(), in.varLong())));
         } catch (MalformedException _) {
@@ -48,12 +53,13 @@ public record Memo(boolean restoring, Membership membership, ClockMap confirmed,
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public Memo forNewLog() {
-        return new Memo(true, membership, confirmed, List.of());
+        return new Memo(true, membership, contacts, confirmed, List.of());
     }
 
     public void save(Disk disk) {
         ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
         membership.writeTo(out);
+        out.list(contacts, (contact, _) -> out.string(contact.address()).string(contact.name()));
         confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
         byte[] body = out.toBytes();

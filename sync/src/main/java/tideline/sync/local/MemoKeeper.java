@@ -55,6 +55,7 @@ public final class MemoKeeper {
         return saved == null
                 || saved.restoring() != memo.restoring()
                 || !saved.membership().equals(memo.membership())
+                || !saved.contacts().equals(memo.contacts())
                 || saved.leases().size() != memo.leases().size()
                 || (atRest && !saved.confirmed().equals(memo.confirmed()));
     }
