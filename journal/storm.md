@@ -31,7 +31,8 @@ The target allows 33. Shipping itself (TLS, loop and blocks) takes 27, and does 
 We blamed cores. But at `f08969e` the depot's CPU stood still for nine seconds, and the measured train's reads had a p99 of 0.18 s while
 its writes had 4.8. Thirty-four replicas were waiting for one disk. `--crowd-dir /dev/shm` moves the 31 trains that are only load to
 memory, where their fsyncs are free, and off the measured train's four cores. That train is then timed only until it is current. Its
-p99s became 78 ms for writes and 43 for reads. The depot, its follower and that train keep the real disk. Without the flag nothing has changed.
+p99s became 78 ms for writes and 43 for reads. The depot, its follower and that train keep the real disk. Without the flag nothing has changed,
+and times with it cannot be compared with times without.
 
 ## What was tried
 
@@ -54,12 +55,15 @@ batches fell at most 10.9 s behind before, and 7.3 and 2.4 s after, in a run tha
 
 ## The verdict's tail
 
-It was the collector, but not for the reason we guessed. G1 shrinks the heap to twice what is live, and starts marking at 45% full. A depot could so be left
+Part of it was the collector, but not for the reason we guessed. G1 shrinks the heap to twice what is live, and starts marking at 45% full. A depot could so be left
 with 85 MB, and pause nine times a second. `-XX:GCTimeRatio=99` lets the heap grow (`d1d1808`); a lightly loaded replica's memory did not change (161 MB against 170).
 A verdict also made an object of each of 2,400 heads, several times over, and now makes none (`e9f0185`).
-With a log of 6.5 to 9 million writes, p99 was 2.3 to 3.2 ms in three runs on 8 cores, and **5.0 and 5.1** on a freshly started 32-core machine. We do not know why they differ.
+With a log of 9 million writes, p99 was 2.3 to 3.2 ms in three runs on 8 shared cores (others, under more load, gave up to 9). On a freshly started 32-core machine,
+with 2 to 6.5 million, five runs gave **4.8 to 5.6**, so the target of 5 is not safely met. Pauses there were one or two a second, too few to be that tail, and a ratio of 49
+did no better (4.5 to 5.3). Our next guess, untested, is the line that the loop logs for each verdict, to the disk that is being fsynced.
 
-`restarts` took its p99 from 200 handshakes, so it was the second slowest. It now times 1,000.
+`restarts` took its p99 from 200 handshakes, so it was the second slowest. It now times 1,000, after a warm-up of 300 in place of 200. On a loaded machine the
+medians were 15.7 ms for one restart and 15.7 and 17.8 for a thousand. The p99s (30, against 21 and 164) say more of the load than of the lineage.
 
 ## Single writes
 
