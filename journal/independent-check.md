@@ -60,7 +60,7 @@ P1 to P5 are the promises, *I* is the interface, and the rest are pages in [docs
 figure for speed, size or scale, and admission in a storm: no fleet here has more than seven replicas. A lease's six minutes without
 progress. Damage to writes that no peer has, and `salvage`. Replacing the authority, expired certificates, and the other bounds in
 security.md. Installing, upgrades and the alerts. The formats byte by byte. The demo, the status page's contents and the Java client.
-The lasting split of an unnamed fleet without TLS, which docs/promises.md admits, is not provoked: only one such wipe is tried at a time.
+Repeated wipes of all the depots of an unnamed fleet, which are left to the simulator.
 
 ## Findings
 

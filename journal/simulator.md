@@ -42,6 +42,7 @@ All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 s
 **After the fixes for those**, with every disk fault allowed and every run asked to recover under load, 8,998 of 9,000 fresh seeds on d1d1808 were clean.
 In the other two (22325845121, 22325846746) a backlog was still being sent after a minute of load. This time the link was full: the smallest
 socket buffer and the longest delay let through eight messages a second, each of one small block. We have left them unexcused.
+Another 5,000 on 4a66b9c, and 5,000 on 2e3bd5f, were all clean, and the six planted bugs were still caught on 42631e4.
 
 An earlier run (9ee0c6d) was stopped after some 63,000 seeds. Five failed in the first two ways. Two more missed the 60 s because
 slow readers kept their admission slots, which is fixed.
