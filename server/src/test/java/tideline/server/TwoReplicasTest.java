@@ -4,11 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.net.Address;
@@ -67,17 +73,29 @@ class TwoReplicasTest {
                 var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
             Address address = Address.parse(depot.listenAddress());
             var random = new Random(1);
+            List<Callable<Integer>> strangers = new ArrayList<>();
             for (int i = 0; i < 100; i++) {
                 byte[] noise = new byte[5_000];
                 random.nextBytes(noise);
-                try (var stranger = new Socket(address.host(), address.port())) {
-                    stranger.getOutputStream().write(noise);
-                    stranger.getInputStream().readAllBytes();
-                } catch (SocketException _) {
-                    // A reset is as good as a close.
+                strangers.add(() -> bytesUntilClosed(address, noise));
+            }
+            // All at once, since noise that looks like the start of a long greeting is given ten seconds to end it.
+            try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (Future<Integer> stranger : threads.invokeAll(strangers)) {
+                    stranger.get();
                 }
             }
             train.put(DEFECT + "?wait_for=peer&timeout=60s", "{}").expect(200);
+        }
+    }
+
+    private static int bytesUntilClosed(Address address, byte[] noise) throws IOException {
+        try (var stranger = new Socket(address.host(), address.port())) {
+            stranger.getOutputStream().write(noise);
+            return stranger.getInputStream().readAllBytes().length;
+        } catch (SocketException _) {
+            // A reset is as good as a close.
+            return 0;
         }
     }
 }
