@@ -66,7 +66,7 @@ final class Homecoming {
 
     /** Restores the links, and returns once every train is current and writes have stopped. */
     void run(Report report, Meanwhile meanwhile) throws IOException, InterruptedException {
-        site.awaitIdle();
+        site.awaitPrepared();
         System.gc(); // Or the garbage of the preparation would show up in the clients' latencies.
         try (Paced fleet = new Clients(
                                 site, depot.api(), 1_000 + trains.getFirst().number(), Workload.WRITERS)

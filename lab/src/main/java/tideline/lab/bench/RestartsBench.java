@@ -38,7 +38,7 @@ final class RestartsBench extends Benchmark {
         Stopwatch watch = new Stopwatch();
         site.startAll();
         report.put("start_seconds", watch.seconds());
-        site.awaitIdle();
+        site.awaitPrepared();
         countBytes(train, report);
         System.gc();
         try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {

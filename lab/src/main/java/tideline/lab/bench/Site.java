@@ -121,12 +121,18 @@ final class Site implements AutoCloseable {
         train.replica().wipe();
     }
 
-    /** Waits until the replicas have finished any compaction that their preparation left, which is not under test. What they start later is part of their life, and is not waited for. */
-    void awaitIdle() throws IOException, InterruptedException {
-        if (settled) {
-            return;
+    /**
+     * Waits until the replicas have finished any compaction that their preparation left, which is not under test. What
+     * they start later is part of their life, and is not waited for.
+     */
+    void awaitPrepared() throws IOException, InterruptedException {
+        if (!settled) {
+            settled = true;
+            awaitIdle();
         }
-        settled = true;
+    }
+
+    void awaitIdle() throws IOException, InterruptedException {
         Parallel.forEach(replicas.stream().filter(ReplicaProcess::isRunning).toList(), replica -> {
             Meter meter;
             do {

@@ -43,7 +43,7 @@ final class SteadyBench extends Benchmark {
         train.link().shape(link.shape());
         train.link().heal();
         site.startAll();
-        site.awaitIdle();
+        site.awaitPrepared();
         try (FleetFeed feed = new FleetFeed(site, past, depot)) {
             Progress.say("warming up");
             Thread.sleep(WARM_UP_SECONDS * 1000L);

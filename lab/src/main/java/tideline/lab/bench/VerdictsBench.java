@@ -39,7 +39,7 @@ final class VerdictsBench extends Benchmark {
         ReplicaProcess depot = site.depot(Past.DEPOT, "--log-retention", "12h");
         Progress.say("starting a depot");
         depot.start();
-        site.awaitIdle();
+        site.awaitPrepared();
         fetchOneOldWrite(site, depot, allButOne, report);
         System.gc();
         try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate());
