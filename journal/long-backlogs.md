@@ -34,6 +34,9 @@ helped by a `malloc` arena for each core.
 Some of that work now comes after the train is current, so `bench catch-up --aftermath` counts it. A read may meet fifty layers of
 files, which filters make cheap, except for a contended record, which is in every one. So a flush reads such a record (over 128 entries) and writes it whole.
 
+**Room for the collector.** A heap of 2.5 GB, kept half free, with a fixed threshold for marking (`260a454`) took 18 million writes on 4 cores in 6.3 / 6.7 / 6.1 s, against 7.8 / 7.0 / 6.2
+alternately. On 28 cores it made 272 pauses in place of 460, and was 3% faster, for 0.5 GB.
+
 **What gained nothing.**
 - Writing rows to their sorted places, in place of fetching them in sorted order: 268 to 286 ns a write against 289 to 298. Not worth its code.
 - The compiler's default inlining: 280 against 290 ns, for twice the compiler's work in a cold train.
@@ -41,6 +44,6 @@ files, which filters make cheap, except for a contended record, which is in ever
   third of what remains, so it would save about a quarter, and only while ids are few.
 
 **What is left.** A write costs about 1.8 µs: nearly half in decoding and folding, a third in writing files, and the rest mostly in compaction. On 28 cores
-the collector stops everything for 15% of the time. Runs are large arrays, and G1 answers each one that takes it past its threshold with a pause,
+the collector stops everything for 12% of the time. Runs are large arrays, and G1 answers each one that takes it past its threshold with a pause,
 about 15 of them for each cycle that frees anything. ZGC made as many pauses, shorter, and was no faster. Runs outside the heap would
 end that, at the price of counting references to them; we did not build it.

@@ -38,6 +38,7 @@ Making it takes 14 s, so `serve` never waits for it: the first build, `prepare` 
 
 G1 won on its worst pause, though Serial takes less processor time. At a load of 15, and 115,000 local writes a second, G1's
 longest pause was 11 ms. Shrinking the heap to 40% free made five times as many collections under single requests, so it is 50%.
+The heap has since been given more room, [for a backlog](long-backlogs.md) and [for a busy depot](storm.md). That costs a light replica about 12 MB.
 
 ## Local writes
 
