@@ -123,3 +123,24 @@ def merges_by_snapshot(trial):
             editors.compare(train)
     trial.fleet.heal()
     trial.converges("concurrent edits and snapshots")
+
+
+@scenario(seconds=10)
+def empty_edits_against_a_delete(trial):
+    """An edit that sets no value survives a concurrent delete, whatever patch the deleter made first."""
+    depot = trial.fleet.depot("depot")
+    train = trial.fleet.train("train").dials(depot)
+    trial.fleet.start()
+    train.links[depot].cut()
+    patches = list(itertools.product(["patch"], [{}, {"a": None}], ["keep", "latest"]))
+    edits, preludes = [*patches, ("put", {}, "keep"), ("put", {}, "latest")], [*patches, ("patch", {"a": 1}, "latest")]
+    cases = {json.dumps(case): case for case in itertools.product(edits, preludes)}
+    depot.save(line(op, "m", name, body, merge=rule) for name, ((op, body, rule), _) in cases.items())
+    time.sleep(0.05)
+    train.save(line(op, "m", name, body, merge=rule) for name, (_, (op, body, rule)) in cases.items())
+    train.save(line("delete", "m", name) for name in cases)
+    trial.fleet.heal()
+    trial.converges("empty edits")
+    shown = {record["id"]: record["body"] for record in depot.get("/v1/records/m").json["records"]}
+    for name in cases:
+        trial.equal("merge", shown.get(name), {}, f"an edit, and the patch before the delete: {name}")

@@ -116,3 +116,25 @@ def root_wiped_again_and_again(trial):
     fleet.heal()
     trial.converges("three wipes and a restore")
     trial.equal("durability", root.get("/v1/digest").json["records"], 8, "records in the end")
+
+
+@scenario(seconds=20)
+def lone_depot_replaced(trial):
+    """A new machine has the old name, an empty disk and another port. Those who dial it have changed nothing."""
+    fleet = trial.fleet
+    depot = fleet.depot("depot")
+    members = [fleet.train("train").dials(depot), fleet.train("restarted").dials(depot), fleet.depot("branch").dials(depot)]
+    fleet.start()
+    for replica in fleet.replicas:
+        mark(replica, replica.label)
+    trial.converges("first writes")
+    depot.listen = fleet.host, 14101
+    for member in members:
+        member.links[depot].cut()
+        member.links[depot].target = depot.listen
+    members[1].kill()
+    members[1].start()
+    mark(depot.lose_disk().start(), "on the new machine")
+    fleet.heal()
+    trial.converges("a lone depot was replaced")
+    trial.equal("durability", depot.get("/v1/digest").json["records"], 5, "records in the end")
