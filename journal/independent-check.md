@@ -3,12 +3,13 @@
 Written by someone who wrote none of Tideline and did not read its tests, rig or simulator. It starts `bin/tideline serve`
 behind proxies of its own, and knows replicas only by their flags, ports and data folders. Source was read only to explain findings.
 A second such person judged the checks that had been replaced, added what the documents had come to claim, and made the runs on f013a46 and 5e1a4e6.
-A third made the run on 758644e, with the checks unchanged.
+A third made the run on 758644e, with the checks unchanged. A fourth read the changes since c064007, aimed ten more scenarios at them,
+and made the runs from ad5abd1 on.
 
     audit/run                       # everything, with a fresh seed; a verdict for each claim; exit code 1 unless all held
     audit/run --seed N retention    # one scenario. The seed fixes the choices, though not the timing.
 
-It needs Python 3.11. Two claims need more, and count as not checked without it: the right to mount a tmpfs, and libfaketime.
+It needs Python 3.11 and `openssl`. Two claims need more, and count as not checked without it: the right to mount a tmpfs, and libfaketime.
 
 ## How it judges
 
@@ -19,6 +20,8 @@ It needs Python 3.11. Two claims need more, and count as not checked without it:
   picks, so it knows what each held at each write, and so every body, conflict and tag.
 - **Set pieces** (`scenarios/`), where the right state or count is known at each moment.
 - **It can fail.** Each run spoils a real history in eight ways, and each must be caught. The findings below are the other proof.
+  The later scenarios also caught four planted bugs: a flush that forgets a contended record's past, a stale memory of what stands in one,
+  a line break let into a string, and trust in any certificate.
 
 ## The claims
 
@@ -27,7 +30,7 @@ P1 to P5 are the promises, *I* is the interface, and the rest are pages in [docs
 | verdict line | claims, and where they are made | how it is checked |
 |---|---|---|
 | durability | A saved write survives a crash, and is never lost once a peer has it (P1) | Every write acknowledged on a surviving disk, confirmed by `wait_for=peer` or seen elsewhere is in every final export. A depot is lost after its train has cut the writes from its log. |
-| order | No hole in a writer's writes (P2) | Exports taken during faults |
+| order | No hole in a writer's writes (P2) | Exports taken during faults; an exact prefix of 1.2 million writes, through kills in a delta and in a snapshot |
 | causality | A write comes with all that its origin showed (architecture 3) | Every read, against the notes in it |
 | monotonic | Acknowledged means readable (I); nothing shows before it is durable (architecture 1) | No read lacks what its disk showed or acknowledged earlier, across kill -9 |
 | tags | Their form (I); one tag, one write (architecture 2) | None repeats, with restored disks and live clones |
@@ -39,18 +42,18 @@ P1 to P5 are the promises, *I* is the interface, and the rest are pages in [docs
 | convergence | Identical within 60 s (P4), also where depots cannot all meet | The checker's own hash of each export, after every fault |
 | availability | Reads and writes in every state (P3); no refusal but for a full disk (P5); overload waits (I) | Every call in every history; floods; clients that never read; very wide, deep and large records |
 | full-disk | 507, nothing changed, reads go on, writes resume (P5, runbook) | A real file system, filled, also across a restart |
-| merge | `keep`, `latest`, `resolves`, puts, deletes, a record's tag (I); any route gives the same (architecture 5) | The model, by delta and by snapshot, with crashes |
+| merge | `keep`, `latest`, `resolves`, puts, deletes, a record's tag (I); any route gives the same (architecture 5) | The model, by delta and by snapshot, with crashes; also for three records that all write thousands of times, across flushes |
 | stamps | A write outranks all that was applied, removals too (I); skew is reported (runbook) | Wall clocks ten years apart |
-| values | As written, at full precision (I) | 13 kinds of column made to fool a codec, and odd bodies: by delta, snapshot, feed and replay |
+| values | As written, at full precision (I) | 13 kinds of column made to fool a codec, random JSON, and odd bodies: by delta, snapshot, feed and replay |
 | batch | All or nothing, in order, 10,000 lines, 16 MiB (I) | Limits to the byte; kill -9 and scans during large batches |
 | records, paging, digest | The calls, ids of 1 to 256 bytes, byte order, `limit`, `next` (I) | 40 odd ids, each also as `prefix` and `after`; pipelining |
-| errors | 4xx, problem+json, the state header, nothing changed (I) | Over 100 bad requests |
+| errors | 4xx, problem+json, the state header, nothing changed (I) | Over 100 bad requests; 8,000 bodies, many of them spoiled, against Python's parser |
 | wait-for | A tag, `current`, `peer`; 503 and 202; 10 s by default (I) | One-way links; the peer is killed right after confirming |
 | status | Its fields, `unsent_writes`, one map entry a writer, `depot_cut_off` (I) | Known counts, across restarts |
 | feed | No gap or repeat, across restarts; `reset` otherwise (I, api) | Followed through faults; a cut log, a snapshot, another or an older disk |
 | retention | Cut within about a tenth; not unsent writes, nor a running catch-up; absence pins nothing; `--log-max-size` (I); a lease is saved and lasts 60 s, and a depot keeps twice as long what no other has (protocol) | Timed at 10 s; a slow delta whose source is killed; one that is abandoned |
 | settings | Flag over variable over file; `exec`; loopback only; preferred depot; SIGTERM (I, security) | 18 starts that must fail, with a reason |
-| strangers | Other fleets, authorities, revocation, names, token levels, other sites' pages (security) | Each is tried |
+| strangers | Other fleets, authorities, revocation, names, token levels, other sites' pages (security) | Each is tried; expired, forged and missing certificates with another TLS library |
 | damage, backup | A flipped bit is not served or passed on, and is mended; backup, restore, verify (runbook) | One flip in the log, one in the store; 16 bad bytes in a segment, the memo and the lineage; a train seeded from a backup |
 | commands | Exit codes, `--until-synced`, export and import (api, runbook) | Each is run, also on a one-way link |
 | rotation | HTTPS; new keys and tokens with no restart and no link dropped (security) | Serial numbers, 401s and the proxy's sockets |
@@ -58,7 +61,7 @@ P1 to P5 are the promises, *I* is the interface, and the rest are pages in [docs
 
 **Not checked.** Loss of power, so fsync itself: kill -9 leaves the page cache. A failed fsync. Wall clocks that jump while running. Every
 figure for speed, size or scale, and admission in a storm: no fleet here has more than seven replicas. A lease's six minutes without
-progress. Damage to writes that no peer has, and `salvage`. Replacing the authority, expired certificates, and the other bounds in
+progress. Damage to writes that no peer has, and `salvage`. Replacing the authority, and the other bounds in
 security.md. Installing, upgrades and the alerts. The formats byte by byte. The demo, the status page's contents and the Java client.
 Repeated wipes of all the depots of an unnamed fleet, which are left to the simulator.
 
@@ -76,8 +79,10 @@ Repeated wipes of all the depots of an unnamed fleet, which are left to the simu
 | 8 | **A train ran out of memory in a delta, and at every start after that.** 2,400 records of 1 MiB took 200 KB of log, and were decoded at once. | `large_records` | 8671b98 | 32bd030 |
 | 9 | What was left of 1: the depot behind the slow link says `catching-up`, but the replicas that stream from it say **`current`**, for 5.6 s beyond the allowance. | `bursts_and_snapshots_down_a_chain` | 05625ae | 32bd030, 0afe2df |
 | 10 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map had the tag and `received.snapshots` counted it. The records were right. | `unusual_shapes`, then `counters_after_a_snapshot` | f013a46 | 758644e |
+| 11 | **A fleet split for good**, without TLS or a name, when its lone depot came back empty on another port. It had healed until 781bae6. | `lone_depot_replaced` | ad5abd1 | fe81936 |
+| 12 | **An empty record is lost to a concurrent delete** if the deleter had first made a `latest` patch that set no value. That patch hides all older claims that the record exists, seen or not. All replicas say 404 where `{}` is due. c064007 does the same. | `merges_by_delta`, then `empty_edits_against_a_delete` | 2e3bd5f | **open** |
 
-No run lost a write, showed a hole, or gave a wrong value or conflict.
+No run lost a field's value, showed a hole, or gave a wrong value or conflict.
 
 ## Checks that were wrong
 
@@ -123,7 +128,25 @@ On a shared 32-core machine whose load average was between 25 and 900.
 | 5e1a4e6 | 787958067 | all 44, in 288 s | **10 again**, in ten tries of ten. The other 43 scenarios held. |
 | 758644e | 36881319 | all 44, in 263 s | **10 is gone.** All 44 scenarios and all 34 claims held, in the only run made. |
 | 136bdf5 | 586490052 | all 44, in 253 s | All 44 scenarios and all 34 claims held, in the only run made. |
+| ad5abd1 | 149406664 | eight new ones | held. Finding 11 came from reading, and was then tried by hand. |
+| 8d955d3 | 911633237 | the old 44, stopped after three | **One broke off**, as a train took 71 s to start: some 20 replicas and the simulator shared four cores. Starved alike, that commit and c064007 start in 9 to 12 s. |
+| 2e3bd5f | 491035462 | all 52, in 361 s | **Finding 12.** The other 51 scenarios and 33 claims held. |
+| 2e3bd5f | 483033630, 38898356 | the two written for findings 11 and 12 | 11 is gone; 12 again, in 12 cases of 30 |
 
-The last run includes 0206224, the last change to shipped code. Its checker, who wrote none of Tideline, also judged the simulator's
+The checker of 136bdf5, who wrote none of Tideline, also judged the simulator's
 check that d4c9009 changed: **right, and as strict.** In seed 550953529507 the log was cut in the step that gave the verdict, and the
 requester lacked 55 writes below the new cutoff, so no delta was possible. The changed check still catches a planted needless refusal.
+
+## Tests and benchmarks changed since c064007
+
+| change | judgement |
+|---|---|
+| sim `IdentityTest` (781bae6): a refusal became convergence | **The old test was wrong.** Its "namesake" was the one depot, wiped and restored, so promise 4 applies. The new one demands all eight writes everywhere, and the random runs now wipe any depot. But less is refused: two unnamed fleets without TLS can merge if a depot of each has the same settings, or the same name at a dialled address. security.md says so. |
+| The excuse for not recovering under load (e8df03c) | **Stricter.** It needs a 3 KB log or a single slot, and no run that was asked before had either. It is still wide: 28% of runs are excused by their settings alone. The draws changed, so old seeds do not replay; a named case holds the bug that they showed. |
+| `BlocksTest` (bd729c3) | **Looser:** it no longer bounded a block decoded, which finding 8 turned on. ba18428 does again, at 8 MiB for 5, since blocks are now meant to hold twice the text. |
+| `ChunkFuzzTest` (ad5abd1): states are compared reduced | Right, and a little looser. A page now reorders a row's entries, whose order means nothing. It would miss only the loss of an entry that others imply. |
+| `TwoReplicasTest` (b2a7b40): noise on all connections at once | As strict, with the same bytes. It had become slow, not red, as a greeting may now be 10 KiB. security.md still said 1 KiB. |
+| `catch-up --aftermath` (c86b347) | **Flattered:** since 7999607 its wait for the compaction returned at once. Mended in eceb354. Without the flag, a train's CPU leaves out what it put off. |
+| `storm --crowd-dir`; bare sockets in `local-writes`; more handshakes and warm-up in `restarts` | Each can improve a figure with no change to a replica, so none compares with older figures. [storm.md](storm.md) says what changed. |
+
+The other changes add cases, or follow a signature. Waiting for idleness only once, and drawing a history on more threads, make nothing easier.
