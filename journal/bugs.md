@@ -45,3 +45,4 @@
 | A read of the log that went from memory back to a file just repacked could give a write twice | reading the code, after the row above | the read stops at the overlap |
 | A change of block format left the data folder's version as it was, so a folder with older blocks would have been opened instead of refused | reading the runbook's rule on upgrades, before any release | the folder's version rose too |
 | A lone depot that lost its disk and came back on another `--listen` port, behind the same `--peer` address, was refused for good. New with fleets known by their depots' settings. | the independent check | A member remembers which depot answered at each of its peers' addresses. |
+| A `latest` patch that set no value hid another writer's concurrent claim that the record exists, so a delete after it took an empty record that should have survived. Our own model had the same mistake. | the independent check, on a fresh seed | Such a claim gives way only to its own clock's next, as under `keep`. |

@@ -106,8 +106,7 @@ final class Model {
             }
             if (edit.merge() == Merge.LATEST) {
                 values.removeIf(older -> edit.op() != Op.PATCH
-                        || edit.fields().stream().anyMatch(field -> field.name().equals(older.name()))
-                        || brought.stream().anyMatch(value -> Objects.equals(value.name(), older.name())));
+                        || edit.fields().stream().anyMatch(field -> field.name().equals(older.name())));
             }
             values.addAll(0, brought);
         }

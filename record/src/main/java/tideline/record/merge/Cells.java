@@ -49,6 +49,11 @@ final class Cells {
         return 11 * (nameTo - nameFrom) + 5 * names[(nameFrom + nameTo) / 2] + names[nameTo - 1];
     }
 
+    /** Whether this is the claim that the record exists, and not a field. */
+    boolean isClaim() {
+        return names[nameFrom] == 0;
+    }
+
     boolean hasValue() {
         return values[valueFrom] != 0;
     }

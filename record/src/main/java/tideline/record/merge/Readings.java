@@ -26,7 +26,9 @@ final class Readings {
             }
             Version version = Version.read(Version.LATEST, bytes, in);
             Slice names = version.names();
-            if (from > offset && !Arrays.equals(bytes, namesFrom, namesTo, bytes, names.from(), names.to())) {
+            if (from == offset
+                    ? version.mayClaim()
+                    : !Arrays.equals(bytes, namesFrom, namesTo, bytes, names.from(), names.to())) {
                 return false;
             }
             if (version.stamp() > newestStamp || (version.stamp() == newestStamp && version.clock() > newestClock)) {

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>a removal reaches it.
  * </ul>
  *
- * Whatever does away with a value stays, or gives way to something that would also have done so. Any part of a record's
+ * A claim that the record exists is no field, so a {@code latest} patch never hides one.
+ *
+ * <p>Whatever does away with a value stays, or gives way to something that would also have done so. Any part of a record's
  * entries can therefore be reduced alone, in any order and any number of times.
  */
 final class Reducer {
@@ -85,7 +87,7 @@ final class Reducer {
                             || (isAimedAt && removals.reach(version, cell.name())));
             if (!isReplaced) {
                 cell.keep();
-            } else if (version.kind() == Version.LATEST) {
+            } else if (version.kind() == Version.LATEST && !cell.isClaim()) {
                 cell.blank();
             } else {
                 cell.drop();
@@ -95,7 +97,7 @@ final class Reducer {
                 standOverOlder(version, cell);
             }
         }
-        if (version.kind() != Version.KEEP) {
+        if (version.kind() != Version.KEEP && !version.mayClaim()) {
             lastHiddenNames = version.names();
         }
         return cell.rest();
@@ -103,7 +105,7 @@ final class Reducer {
 
     private void standOverOlder(Version version, Cells cell) {
         sketches |= 1L << cell.nameSketch();
-        if (version.kind() == Version.KEEP) {
+        if (version.kind() == Version.KEEP || cell.isClaim()) {
             overwritten.add(new Slot(version.clock(), cell.name()));
         } else {
             hidden.add(cell.name());

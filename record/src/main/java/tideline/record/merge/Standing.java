@@ -77,7 +77,7 @@ public final class Standing {
             }
         }
         if (claimsExistence) {
-            remove(Slice.NONE, claim -> edit.merge() == Merge.LATEST || claim.clock() == tag.clock());
+            remove(Slice.NONE, claim -> claim.clock() == tag.clock());
             add(List.of(Slice.NONE), tag);
         }
         fields.values().removeIf(field -> field.json() == null);

@@ -60,6 +60,11 @@ record Version(int kind, long stamp, long clock, long tick, Slice names, Slice v
         return new Version(kind, stamp, clock, tick, otherNames, otherValues);
     }
 
+    /** False only if it makes no claim that the record exists. A claim comes last, and its name is one zero byte. */
+    boolean mayClaim() {
+        return names.size() > 0 && names.bytes()[names.to() - 1] == 0;
+    }
+
     Tag tag() {
         return new Tag(clock, tick);
     }

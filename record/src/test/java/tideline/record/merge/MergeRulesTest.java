@@ -72,6 +72,14 @@ class MergeRulesTest {
     }
 
     @Test
+    void anEmptyRecordSurvivesAConcurrentPatchThatSetsNothingAndItsDelete() {
+        ann.write(PATCH, LATEST, "a");
+        bob.write(PATCH, LATEST, "a");
+        bob.write(DELETE, KEEP, "");
+        assertEquals("", converged());
+    }
+
+    @Test
     void aDeleteRemovesWhatItsReplicaHeldAndNothingElse() {
         ann.write(PUT, KEEP, "a=1 b=1");
         bob.write(PUT, KEEP, "a=2");
