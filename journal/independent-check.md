@@ -80,7 +80,7 @@ Repeated wipes of all the depots of an unnamed fleet, which are left to the simu
 | 9 | What was left of 1: the depot behind the slow link says `catching-up`, but the replicas that stream from it say **`current`**, for 5.6 s beyond the allowance. | `bursts_and_snapshots_down_a_chain` | 05625ae | 32bd030, 0afe2df |
 | 10 | `wait_for=TAG` ended as a snapshot became readable, a moment before the newest map had the tag and `received.snapshots` counted it. The records were right. | `unusual_shapes`, then `counters_after_a_snapshot` | f013a46 | 758644e |
 | 11 | **A fleet split for good**, without TLS or a name, when its lone depot came back empty on another port. It had healed until 781bae6. | `lone_depot_replaced` | ad5abd1 | fe81936 |
-| 12 | **An empty record is lost to a concurrent delete** if the deleter had first made a `latest` patch that set no value. That patch hides all older claims that the record exists, seen or not. All replicas say 404 where `{}` is due. c064007 does the same. | `merges_by_delta`, then `empty_edits_against_a_delete` | 2e3bd5f | **open** |
+| 12 | **An empty record was lost to a concurrent delete** if the deleter had first made a `latest` patch that set no value. That patch hid all older claims that the record exists, seen or not. All replicas said 404 where `{}` was due. c064007 does the same. | `merges_by_delta`, then `empty_edits_against_a_delete` | 2e3bd5f | 41a29ae |
 
 No run lost a field's value, showed a hole, or gave a wrong value or conflict.
 
@@ -132,6 +132,8 @@ On a shared 32-core machine whose load average was between 25 and 900.
 | 8d955d3 | 911633237 | the old 44, stopped after three | **One broke off**, as a train took 71 s to start: some 20 replicas and the simulator shared four cores. Starved alike, that commit and c064007 start in 9 to 12 s. |
 | 2e3bd5f | 491035462 | all 52, in 361 s | **Finding 12.** The other 51 scenarios and 33 claims held. |
 | 2e3bd5f | 483033630, 38898356 | the two written for findings 11 and 12 | 11 is gone; 12 again, in 12 cases of 30 |
+| 41a29ae | 47947161 | all 54, in 718 s on eight cores | **12 is gone.** All 54 scenarios and all 34 claims held, in the only run made. |
+| 41a29ae | 491035462 | `merges_by_delta`, with the seed that found 12 | held |
 
 The checker of 136bdf5, who wrote none of Tideline, also judged the simulator's
 check that d4c9009 changed: **right, and as strict.** In seed 550953529507 the log was cut in the step that gave the verdict, and the
@@ -146,6 +148,7 @@ requester lacked 55 writes below the new cutoff, so no delta was possible. The c
 | `BlocksTest` (bd729c3) | **Looser:** it no longer bounded a block decoded, which finding 8 turned on. ba18428 does again, at 8 MiB for 5, since blocks are now meant to hold twice the text. |
 | `ChunkFuzzTest` (ad5abd1): states are compared reduced | Right, and a little looser. A page now reorders a row's entries, whose order means nothing. It would miss only the loss of an entry that others imply. |
 | `TwoReplicasTest` (b2a7b40): noise on all connections at once | As strict, with the same bytes. It had become slow, not red, as a greeting may now be 10 KiB. security.md still said 1 KiB. |
+| store's `Model` (41a29ae): one clause less | **The old model was wrong,** in the same way as finding 12. The clause did nothing else, and answers are still compared exactly. |
 | `catch-up --aftermath` (c86b347) | **Flattered:** since 7999607 its wait for the compaction returned at once. Mended in eceb354. Without the flag, a train's CPU leaves out what it put off. |
 | `storm --crowd-dir`; bare sockets in `local-writes`; more handshakes and warm-up in `restarts` | Each can improve a figure with no change to a replica, so none compares with older figures. [storm.md](storm.md) says what changed. |
 
