@@ -1,4 +1,4 @@
-# A long backlog: from 4.5 to 10 million writes a second
+# A long backlog: from 4.5 to 9 million writes a second
 
 **The problem.** 5 h 58 min of writes took 144 s against a target of 120, with half of 28 cores idle, and the train's own clients
 waited up to a second. We had blamed flushes that take turns within a 2 GB heap. That was wrong.
@@ -43,7 +43,7 @@ alternately. On 28 cores it made 272 pauses in place of 460, and was 3% faster, 
 - We estimated, and did not build, a pass that drops overwritten readings before they are sorted. It must decode twice, and `keep` writes are a
   third of what remains, so it would save about a quarter, and only while ids are few.
 
-**What is left.** A write costs about 1.8 µs: nearly half in decoding and folding, a third in writing files, and the rest mostly in compaction. On 28 cores
+**What is left.** All 644 million take 69 s, at 9.3 million a second, since more of the compaction falls within so long a run. A write costs about 1.8 µs: nearly half in decoding and folding, a third in writing files, and the rest mostly in compaction. On 28 cores
 the collector stops everything for 12% of the time. Runs are large arrays, and G1 answers each one that takes it past its threshold with a pause,
 about 15 of them for each cycle that frees anything. ZGC made as many pauses, shorter, and was no faster. Runs outside the heap would
 end that, at the price of counting references to them; we did not build it.

@@ -90,7 +90,7 @@ what went before, from 16 to 256 KB. A resumed offer no longer repeats its two m
 | uncapped | 1.9 MB, **6.2%** |
 
 We take the difference to be what a reset throws out of the receiver's socket, which only a link faster than the train can fill.
-A cut's cost hardly grows with the snapshot, so only one this small misses the target of 5%.
+At 152 MB, uncapped, ten cuts resent 6 MB, or 4%: the cost grows with the parts, up to their limit, but more slowly than the snapshot.
 
 ## Sixteen at once
 
