@@ -43,6 +43,8 @@ All on a shared and often overloaded machine. A seed is about 19,000 steps, 70 s
 In the other two (22325845121, 22325846746) a backlog was still being sent after a minute of load. This time the link was full: the smallest
 socket buffer and the longest delay let through eight messages a second, each of one small block. We have left them unexcused.
 Another 5,000 on 4a66b9c, and 5,000 on 2e3bd5f, were all clean, and the six planted bugs were still caught on 42631e4.
+On 41a29ae, 18,086 fresh seeds were clean and one (946294312580) did not recover under load in its minute; nor did one of 1,508 on fe81936 (672324407600).
+Both had one slot for all transfers and the smallest window. We did not trace them further, and a run that fails there is not taken on to convergence.
 
 An earlier run (9ee0c6d) was stopped after some 63,000 seeds. Five failed in the first two ways. Two more missed the 60 s because
 slow readers kept their admission slots, which is fixed.
