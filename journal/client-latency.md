@@ -5,7 +5,8 @@ of them, so its p99 is the ninth worst, and one stall of 50 ms decides it. We ti
 takes 1 ms. No stage owns the tail: a write wakes seven threads in turn, and each can meet a collection (2.5% to 4.5% of the time, 5 to 13 ms) or wait
 out a 4 ms tick behind a busy thread. About 10 ms of what a client sees lies outside the commit.
 
-One run each, on a quiet machine; p99 in ms:
+One run each, on a quiet machine, with [the same unchecked history and trial builds](long-backlogs.md). Of the losers only the long turns were
+committed, as the others were a switch each. Runs of one build differ by as much as most of these rows do. p99 in ms:
 
 | | write, inside the commit | write, at the client | read |
 |---|---|---|---|
