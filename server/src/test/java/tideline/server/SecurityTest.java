@@ -34,6 +34,7 @@ import tideline.sync.host.Connection;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.Versions;
 
 class SecurityTest {
     private static final String RECORD = "/v1/records/c/1";
@@ -71,7 +72,7 @@ class SecurityTest {
     @Test
     void aCertificateIsGoodForItsOwnNameOnly() throws Exception {
         var credentials = new Credentials(issue(fleet, "train-1"), "train-1");
-        var hello = new Message.Hello("train-2", Role.TRAIN, 1, Membership.NONE);
+        var hello = new Message.Hello(Versions.NEWEST, "train-2", Role.TRAIN, 1, Membership.NONE);
         var codec = new Codec();
         var refusal = new CompletableFuture<String>();
         var loop = new ThreadedLoop(refusal::completeExceptionally);

@@ -4,7 +4,7 @@ import tideline.clock.Verdict;
 
 /** Something that an operator would want a line in the log for. */
 public sealed interface Event {
-    record LinkUp(String peer, Role role) implements Event {}
+    record LinkUp(String peer, Role role, int version) implements Event {}
 
     record LinkDown(String peer, String reason) implements Event {}
 
@@ -43,7 +43,8 @@ public sealed interface Event {
 
     default String describe() {
         return switch (this) {
-            case LinkUp(var peer, var role) -> "link to %s %s is up".formatted(role, peer);
+            case LinkUp(var peer, var role, var version) ->
+                "link to %s %s is up, at version %d".formatted(role, peer, version);
             case LinkDown(var peer, var reason) -> "link to %s is down: %s".formatted(peer, reason);
             case Refused(var peer, var reason) -> "no link with %s: %s".formatted(peer, reason);
             case VerdictGiven(var peer, var verdict) -> "verdict for %s: %s".formatted(peer, explain(verdict));

@@ -27,6 +27,7 @@ import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Versions;
 
 /**
  * A train with no log or store behind it, for when one machine cannot hold enough real ones. It speaks the real
@@ -61,7 +62,8 @@ final class StandIn implements AutoCloseable {
     void link(ReplicaProcess depot, ClockMap held) throws IOException, InterruptedException {
         String address = "127.0.0.1:" + depot.spec().link().getPort();
         loop.execute(() -> connection = network.dial(address, new Listener()));
-        send(new Hello(name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), PreparedFolder.MEMBERSHIP));
+        send(new Hello(
+                Versions.NEWEST, name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), PreparedFolder.MEMBERSHIP));
         await(Hello.class);
         send(new Holding(held, false, true, false));
         await(Holding.class);

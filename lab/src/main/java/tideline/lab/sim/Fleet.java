@@ -19,6 +19,7 @@ import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.Settings;
 import tideline.sync.Tuning;
+import tideline.sync.wire.Versions;
 
 /** A simulated world, all of it decided by one seed: machines, the network between them, clients, and the ledger. */
 final class Fleet {
@@ -36,6 +37,7 @@ final class Fleet {
     private @Nullable String fleetName;
     private boolean narrating;
     private Tuning tuning = Tuning.DEFAULT;
+    private int linkVersion = Versions.NEWEST;
     private BiConsumer<Machine, Event> listener = (_, event) -> tally.count(event);
 
     Fleet(long seed) {
@@ -52,6 +54,11 @@ final class Fleet {
     /** For the machines that are added from now on. */
     void tune(Tuning tuning) {
         this.tuning = tuning;
+    }
+
+    /** The newest version of the protocol that is spoken by the machines that are added from now on. */
+    void speak(int version) {
+        linkVersion = version;
     }
 
     /** As an operator may, for the machines that are added from now on. */
@@ -81,11 +88,11 @@ final class Fleet {
     }
 
     Machine addDepot(String name, String... peers) {
-        return add(new Settings(name, Role.DEPOT, name, List.of(peers), fleetName, tuning));
+        return add(new Settings(name, Role.DEPOT, name, List.of(peers), fleetName, tuning, linkVersion));
     }
 
     Machine addTrain(String name, String... depots) {
-        return add(new Settings(name, Role.TRAIN, name, List.of(depots), fleetName, tuning));
+        return add(new Settings(name, Role.TRAIN, name, List.of(depots), fleetName, tuning, linkVersion));
     }
 
     /** A replica on an empty disk, which starts once time does.  */

@@ -25,10 +25,10 @@ final class Machine implements VirtualLoop.Hardware {
     private final Fleet fleet;
     private final RandomGenerator random;
     private final int number;
-    private final Settings settings;
     private final LogLimits limits;
     private final List<Socket> sockets = new ArrayList<>();
     private final int[] slowestMillis = new int[Lane.values().length];
+    private Settings settings;
     private DiskImage image = DiskImage.blank();
     private @Nullable ReplicaProcess process;
     private long wallSkewMillis;
@@ -65,6 +65,13 @@ final class Machine implements VirtualLoop.Hardware {
     void kill() {
         stop(false);
         image.disk().disarm();
+    }
+
+    /** Restarts the replica as a release that speaks up to this version of the protocol. */
+    void restartSpeaking(int version) {
+        kill();
+        settings = settings.withLinkVersion(version);
+        start();
     }
 
     void cutPower() {

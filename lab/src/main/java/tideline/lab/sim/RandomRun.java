@@ -12,6 +12,7 @@ import tideline.clock.Verdict;
 import tideline.log.LogLimits;
 import tideline.sync.Event;
 import tideline.sync.Tuning;
+import tideline.sync.wire.Versions;
 
 /**
  * One seed: a small fleet under load and faults, then healed. The seed also chooses the topology, the limits and which
@@ -36,6 +37,9 @@ final class RandomRun {
     /** Many trains, which all prefer the same depot, and one slot for them. */
     private final boolean isCrowded;
 
+    /** Halfway through an upgrade: some replicas speak only the oldest version of the protocol. */
+    private final boolean isMixed;
+
     private long overflowedMillis = Long.MIN_VALUE;
 
     private RandomRun(Fleet fleet) {
@@ -43,6 +47,7 @@ final class RandomRun {
         this.random = fleet.random();
         this.logsAreRoomy = random.nextInt(3) == 0;
         this.isCrowded = random.nextInt(8) == 0;
+        this.isMixed = random.nextInt(4) == 0;
     }
 
     /** @throws Violation if a check fails */
@@ -95,7 +100,7 @@ final class RandomRun {
         for (int i = 0; i < depots.size(); i++) {
             List<String> peers = new ArrayList<>(peersOf(i, depots, topology));
             peers.remove(depots.get(i));
-            fleet.limitLogs(anyLimits());
+            chooseNextMachine();
             describe(fleet.addDepot(depots.get(i), peers.toArray(String[]::new)));
         }
         for (int train = isCrowded ? 6 : random.nextInt(1, 5); train > 0; train--) {
@@ -104,7 +109,7 @@ final class RandomRun {
                 Collections.shuffle(preferred, random);
                 preferred = preferred.subList(0, 1 + random.nextInt(depots.size()));
             }
-            fleet.limitLogs(anyLimits());
+            chooseNextMachine();
             describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
     }
@@ -117,6 +122,11 @@ final class RandomRun {
             case ONE_WAY_RING -> List.of(depots.get(depot == last ? 0 : depot + 1));
             case STAR -> List.of(depots.getLast());
         };
+    }
+
+    private void chooseNextMachine() {
+        fleet.limitLogs(anyLimits());
+        fleet.speak(isMixed && random.nextBoolean() ? Versions.OLDEST : Versions.NEWEST);
     }
 
     /** So small that the log is being truncated for most of the run. */

@@ -35,6 +35,7 @@ import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.Versions;
 
 /**
  * A peer whose every move is spelt out by a fuzzer's bytes: junk, mangled frames, and well-formed messages with wild
@@ -132,6 +133,7 @@ final class Impostor implements Connection {
 
     private Hello hello() {
         return new Hello(
+                Versions.NEWEST,
                 pick(List.of("impostor", "train-1", "depot-0")),
                 pick(List.of(Role.values())),
                 wild(),

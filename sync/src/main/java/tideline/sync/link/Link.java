@@ -60,7 +60,8 @@ final class Link implements Connection.Listener, Peer {
 
     void open(Connection opened) {
         connection = opened;
-        send(new Hello(context.name(), context.settings().role(), parts.instance(), told));
+        var settings = context.settings();
+        send(new Hello(settings.linkVersion(), settings.name(), settings.role(), parts.instance(), told));
     }
 
     /** Must go before any request, so that a peer who turns out to be a stranger leaves before it sends a write. */
@@ -150,6 +151,11 @@ final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public int version() {
+        return codec.version();
+    }
+
+    @Override
     public void send(Message message) {
         if (connection != null && !closed) {
             byte[][] frame = codec.encode(message);
@@ -198,9 +204,8 @@ final class Link implements Connection.Listener, Peer {
         }
         try {
             Message message = codec.decode(frame);
-            if (message instanceof Refusal(var reason)) {
-                onRefused("it says: "
-                        + reason.replaceAll("\\p{Cntrl}", " ").substring(0, Math.min(200, reason.length())));
+            if (message instanceof Refusal refusal) {
+                onRefused("it says: " + refusal.printable());
             } else if (session != null) {
                 session.on(message);
             } else {
@@ -240,7 +245,7 @@ final class Link implements Connection.Listener, Peer {
         } else if (message instanceof Common common && mapSent != null && mapReceived != null) {
             session = new Session(parts, links, this, mapSent, mapReceived, common);
             tellMembership();
-            context.report(new Event.LinkUp(name(), role()));
+            context.report(new Event.LinkUp(name(), role(), version()));
             links.onUp(session, mapSent, common);
         } else {
             throw new MalformedException("handshake out of order");
@@ -248,6 +253,7 @@ final class Link implements Connection.Listener, Peer {
     }
 
     private void greet(Hello peer) {
+        codec.agreeOn(Math.min(peer.version(), context.settings().linkVersion()));
         String proven = Objects.requireNonNull(connection).provenName();
         if (proven != null && !proven.equals(peer.name())) {
             refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));

@@ -38,7 +38,6 @@ import tideline.sync.wire.Message.Writes;
  * <p>It has state, because each map is written as its changes from one that has already crossed the link.
  */
 public final class Codec {
-    public static final int VERSION = 2;
     public static final int MAX_HELLO_BYTES = 2048 + Membership.MOST_DEPOTS * Long.BYTES;
     public static final int MAX_FRAME_BYTES = Block.MAX_BYTES + (8 << 20);
 
@@ -49,6 +48,7 @@ public final class Codec {
 
     private final Maps sent = new Maps();
     private final Maps received = new Maps();
+    private int version = Versions.NEWEST;
 
     /** The newest maps that have crossed in one direction. */
     private static final class Maps {
@@ -66,16 +66,26 @@ public final class Codec {
         }
     }
 
+    /** From now on, messages that came with a later version can be neither sent nor received. */
+    public void agreeOn(int agreed) {
+        version = agreed;
+    }
+
+    public int version() {
+        return version;
+    }
+
     /** The parts of one frame. Blocks and chunks are parts of their own, so they are not copied. */
     public byte[][] encode(Message message) {
+        if (Versions.introducing(message.getClass()) > version) {
+            throw new IllegalStateException("%s on a link of version %d".formatted(message.getClass(), version));
+        }
         ByteWriter out = new ByteWriter();
         List<byte[]> payload = List.of();
         switch (message) {
             case Hello m -> {
-                out.oneByte('H')
-                        .varLong(VERSION)
-                        .string(m.name())
-                        .oneByte(m.role().ordinal());
+                Versions.write(m.version(), out.oneByte('H'));
+                out.string(m.name()).oneByte(m.role().ordinal());
                 m.membership().writeTo(out.fixedLong(m.instance()));
             }
             case Joined m -> m.membership().writeTo(out.oneByte('J'));
@@ -165,6 +175,7 @@ public final class Codec {
             default -> throw new MalformedException("unknown kind of message");
         };
         in.expectEnd();
+        MalformedException.unless(Versions.introducing(message.getClass()) <= version, "message from a later version");
         return message;
     }
 
@@ -191,9 +202,12 @@ public final class Codec {
     }
 
     private static Hello readHello(ByteReader in) {
-        long version = in.varLong();
-        MalformedException.unless(version == VERSION, "it speaks protocol " + version + ", not " + VERSION);
-        return new Hello(Clock.readWriter(in), readEnum(in, Role.values()), in.fixedLong(), Membership.readFrom(in));
+        return new Hello(
+                Versions.read(in),
+                Clock.readWriter(in),
+                readEnum(in, Role.values()),
+                in.fixedLong(),
+                Membership.readFrom(in));
     }
 
     private static void writeStance(Stance stance, ByteWriter out) {

@@ -8,16 +8,28 @@ import tideline.clock.Verdict;
 import tideline.sync.Role;
 import tideline.sync.State;
 
-/** All that replicas say to each other. docs/protocol.md gives the order. */
+/**
+ * All that replicas say to each other. docs/protocol.md gives the order.
+ *
+ * <p>A message's fields never change once it is released. To say more, add a kind and mark it {@link Since}.
+ */
 public sealed interface Message {
 
-    /** @param instance random at each start, to tell a redial from a restart or a clone */
-    record Hello(String name, Role role, long instance, Membership membership) implements Message {}
+    /**
+     * @param version the newest that the sender speaks, of those that this build knows
+     * @param instance random at each start, to tell a redial from a restart or a clone
+     */
+    record Hello(int version, String name, Role role, long instance, Membership membership) implements Message {}
 
     /** The sender's membership has changed since it last said. */
     record Joined(Membership membership) implements Message {}
 
-    record Refusal(String reason) implements Message {}
+    record Refusal(String reason) implements Message {
+        /** The peer's words, made safe for a log. */
+        public String printable() {
+            return reason.replaceAll("\\p{Cntrl}", " ").substring(0, Math.min(200, reason.length()));
+        }
+    }
 
     /**
      * The sender's newest map.

@@ -8,6 +8,15 @@ public interface Peer {
 
     Role role();
 
+    /** The version of the protocol that the two ends agreed on. */
+    int version();
+
+    /** Whether this link's version has that kind of message. */
+    default boolean canTake(Class<? extends Message> kind) {
+        return Versions.introducing(kind) <= version();
+    }
+
+    /** @throws IllegalStateException unless the peer {@link #canTake} it */
     void send(Message message);
 
     boolean isWritable();

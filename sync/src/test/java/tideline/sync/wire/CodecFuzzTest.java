@@ -23,7 +23,7 @@ class CodecFuzzTest {
         ClockMap map = ClockMap.of(List.of(new Tag(1, 20), new Tag(2, 300)));
         return Stream.of(
                 link(
-                        new Message.Hello("train-17", Role.TRAIN, 3, membership),
+                        new Message.Hello(Versions.NEWEST, "train-17", Role.TRAIN, 3, membership),
                         new Message.Joined(membership),
                         new Message.Holding(map, false, true, false),
                         new Message.Common(map, ClockMap.EMPTY),
