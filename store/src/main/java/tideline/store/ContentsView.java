@@ -2,9 +2,8 @@ package tideline.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
@@ -50,16 +49,15 @@ final class ContentsView implements RowSource {
     }
 
     @Override
-    public Iterator<Merged> scan(String collection, String idPrefix, String afterId) {
+    public RecordCursor scan(String collection, String idPrefix, String afterId) {
         byte[] prefix = Keys.of(collection, idPrefix);
         byte[] after = Keys.after(new Key(collection, afterId));
-        return new Records(
-                rows(Arrays.compareUnsigned(after, prefix) > 0 && !afterId.isEmpty() ? after : prefix), prefix);
+        return new Records(Arrays.compareUnsigned(after, prefix) > 0 && !afterId.isEmpty() ? after : prefix, prefix);
     }
 
     @Override
-    public Iterator<Merged> all(@Nullable Key after) {
-        return new Records(rows(after == null ? Keys.first() : Keys.after(after)), new byte[0]);
+    public RecordCursor all(@Nullable Key after) {
+        return new Records(after == null ? Keys.first() : Keys.after(after), new byte[0]);
     }
 
     @Override
@@ -122,13 +120,6 @@ final class ContentsView implements RowSource {
         return both;
     }
 
-    private Cursor rows(byte[] from) {
-        requireOpen();
-        DiskCursor onDisk = disk.cursor(from);
-        cursors.add(onDisk);
-        return withRuns(onDisk, from);
-    }
-
     private Cursor withRuns(Cursor onDisk, byte[] from) {
         List<Run> runs = contents.runs();
         List<Cursor> inputs = new ArrayList<>(List.of(onDisk));
@@ -142,33 +133,72 @@ final class ContentsView implements RowSource {
         }
     }
 
-    /** The records that exist, among the rows whose keys start with a prefix. */
-    private static final class Records implements Iterator<Merged> {
-        private final Cursor rows;
-        private final byte[] prefix;
-        private @Nullable Merged next;
+    /** A cursor over all rows, and the part of it that holds native memory. */
+    private record OpenRows(Cursor rows, DiskCursor onDisk) {}
 
-        Records(Cursor rows, byte[] prefix) {
-            this.rows = rows;
+    /** The rows whose keys start with a prefix. It takes memory only between a step and a suspension. */
+    private final class Records implements RecordCursor {
+        private final byte[] prefix;
+        private byte[] from;
+        private @Nullable OpenRows open;
+        private boolean ended;
+
+        Records(byte[] from, byte[] prefix) {
+            this.from = from;
             this.prefix = prefix;
         }
 
         @Override
-        public boolean hasNext() {
-            while (next == null && rows.next() && rows.keyStartsWith(prefix)) {
-                next = rows.state().visible(rows.key());
+        public boolean next() {
+            requireOpen();
+            if (ended) {
+                return false;
             }
-            return next != null;
+            if (open == null) {
+                DiskCursor onDisk = disk.cursor(from);
+                cursors.add(onDisk);
+                open = new OpenRows(withRuns(onDisk, from), onDisk);
+            }
+            if (!open.rows().next() || !open.rows().keyStartsWith(prefix)) {
+                close();
+            }
+            return !ended;
         }
 
         @Override
-        public Merged next() {
-            Merged found = hasNext() ? next : null;
-            if (found == null) {
-                throw new NoSuchElementException();
+        public Key key() {
+            return row().key();
+        }
+
+        @Override
+        public @Nullable Merged record() {
+            return row().state().visible(key());
+        }
+
+        @Override
+        public void suspend() {
+            if (open != null) {
+                from = Keys.after(key());
+                release();
             }
-            next = null;
-            return found;
+        }
+
+        @Override
+        public void close() {
+            ended = true;
+            release();
+        }
+
+        private Cursor row() {
+            return Objects.requireNonNull(open, "the cursor is not at a key").rows();
+        }
+
+        private void release() {
+            if (open != null) {
+                cursors.remove(open.onDisk());
+                open.onDisk().close();
+                open = null;
+            }
         }
     }
 }

@@ -1,11 +1,9 @@
 package tideline.store;
 
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.function.LongConsumer;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.record.Merged;
 import tideline.store.rocks.Database;
 import tideline.store.work.Workers;
 
@@ -17,7 +15,7 @@ public record StoreInspection(ClockMap map, long records) {
                 Tiers tiers = new Tiers(Database.openVerified(folder), lineage, workers);
                 View view = new ContentsView(tiers.retain(), new HotRecords(0))) {
             long records = 0;
-            for (Iterator<Merged> all = view.all(null); all.hasNext(); all.next()) {
+            for (RecordCursor all = view.all(null); all.nextRecord() != null; ) {
                 records++;
                 progress.accept(1);
             }

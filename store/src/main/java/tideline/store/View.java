@@ -1,6 +1,5 @@
 package tideline.store;
 
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
@@ -19,11 +18,12 @@ public interface View extends AutoCloseable {
      *
      * @param afterId exclusive; empty to start at the first
      */
-    Iterator<Merged> scan(String collection, String idPrefix, String afterId);
+    RecordCursor scan(String collection, String idPrefix, String afterId);
 
     /** Every record after a key (exclusive; null to start at the first), in order of collection and id. */
-    Iterator<Merged> all(@Nullable Key after);
+    RecordCursor all(@Nullable Key after);
 
+    /** Closes its cursors too. */
     @Override
     void close();
 }

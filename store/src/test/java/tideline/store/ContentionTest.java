@@ -150,8 +150,7 @@ class ContentionTest {
                                     Blocks.encode(remote.subList(10 * i, 10 * i + 10), depot.lineage)))));
             while (!writers.isDone()) {
                 try (View view = train.store.view()) {
-                    List<Merged> shown = new ArrayList<>();
-                    view.all(null).forEachRemaining(shown::add);
+                    List<Merged> shown = TestReplica.records(view.all(null));
                     assertEquals(
                             view.applied().heads().stream().mapToLong(Tag::tick).sum(), shown.size());
                 }

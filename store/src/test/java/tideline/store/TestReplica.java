@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import tideline.clock.Clock;
@@ -60,11 +61,13 @@ final class TestReplica implements AutoCloseable {
     }
 
     static List<Merged> export(Store store) {
-        List<Merged> records = new ArrayList<>();
         try (View view = store.view()) {
-            view.all(null).forEachRemaining(records::add);
+            return records(view.all(null));
         }
-        return records;
+    }
+
+    static List<Merged> records(RecordCursor cursor) {
+        return Stream.generate(cursor::nextRecord).takeWhile(Objects::nonNull).toList();
     }
 
     static void deleteTree(Path folder) {

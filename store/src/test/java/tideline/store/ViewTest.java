@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -109,9 +108,9 @@ class ViewTest {
     @Test
     void usingAClosedViewThrowsAndDoesNotCrashTheProcess() {
         View view = replica.store.view();
-        Iterator<Merged> records = view.all(null);
+        RecordCursor records = view.all(null);
         view.close();
-        assertThrows(IllegalStateException.class, records::hasNext);
+        assertThrows(IllegalStateException.class, records::next);
         assertThrows(IllegalStateException.class, () -> view.get(key("a")));
     }
 
@@ -121,9 +120,15 @@ class ViewTest {
                 .collect(Collectors.joining());
     }
 
-    private static List<String> ids(Iterator<Merged> records) {
+    /** Suspends the cursor now and then, which must change nothing. */
+    private static List<String> ids(RecordCursor records) {
         List<String> ids = new ArrayList<>();
-        records.forEachRemaining(record -> ids.add(record.key().id()));
+        while (records.nextRecord() instanceof Merged record) {
+            ids.add(record.key().id());
+            if (ids.size() % 7 == 1) {
+                records.suspend();
+            }
+        }
         return ids;
     }
 }

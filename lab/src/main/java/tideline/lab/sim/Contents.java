@@ -1,7 +1,6 @@
 package tideline.lab.sim;
 
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -12,6 +11,7 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.RecordState;
+import tideline.store.RecordCursor;
 import tideline.store.View;
 
 /**
@@ -42,22 +42,55 @@ record Contents(SortedMap<Key, RecordState> records, ClockMap applied, long high
     }
 
     @Override
-    public Iterator<Merged> scan(String collection, String idPrefix, String afterId) {
-        return after(new Key(collection, afterId))
-                .filter(record -> record.key().collection().equals(collection))
-                .filter(record -> record.key().id().startsWith(idPrefix))
-                .iterator();
+    public RecordCursor scan(String collection, String idPrefix, String afterId) {
+        return new ListCursor(
+                this,
+                after(new Key(collection, afterId))
+                        .filter(key ->
+                                key.collection().equals(collection) && key.id().startsWith(idPrefix)));
     }
 
     @Override
-    public Iterator<Merged> all(@Nullable Key after) {
-        return after(after).iterator();
+    public RecordCursor all(@Nullable Key after) {
+        return new ListCursor(this, after(after));
     }
 
     @Override
     public void close() {}
 
-    private Stream<Merged> after(@Nullable Key key) {
-        return visible(records).stream().filter(record -> key == null || KEY_ORDER.compare(record.key(), key) > 0);
+    private Stream<Key> after(@Nullable Key after) {
+        return records.keySet().stream().filter(key -> after == null || KEY_ORDER.compare(key, after) > 0);
+    }
+
+    private static final class ListCursor implements RecordCursor {
+        private final View view;
+        private final List<Key> keys;
+        private int at = -1;
+
+        ListCursor(View view, Stream<Key> keys) {
+            this.view = view;
+            this.keys = keys.toList();
+        }
+
+        @Override
+        public boolean next() {
+            return ++at < keys.size();
+        }
+
+        @Override
+        public Key key() {
+            return keys.get(at);
+        }
+
+        @Override
+        public @Nullable Merged record() {
+            return view.get(key());
+        }
+
+        @Override
+        public void suspend() {}
+
+        @Override
+        public void close() {}
     }
 }

@@ -7,7 +7,6 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
@@ -16,6 +15,7 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
+import tideline.store.RecordCursor;
 import tideline.store.Store;
 import tideline.store.View;
 import tideline.sync.State;
@@ -57,16 +57,15 @@ final class Reads {
         String collection = call.collectionInPath();
         int limit = call.limit();
         return object(call, (view, json) -> {
-            Iterator<Merged> records = view.scan(collection, call.text("prefix"), call.text("after"));
+            RecordCursor records = view.scan(collection, call.text("prefix"), call.text("after"));
             String last = null;
             json.writeArrayFieldStart("records");
-            for (int count = 0; count < limit && records.hasNext(); count++) {
-                Merged record = records.next();
+            for (int count = 0; count < limit && records.nextRecord() instanceof Merged record; count++) {
                 new RecordWriter(json, lineage).write(record);
                 last = record.key().id();
             }
             json.writeEndArray();
-            json.writeStringField("next", records.hasNext() ? last : null);
+            json.writeStringField("next", records.nextRecord() != null ? last : null);
         });
     }
 
@@ -99,13 +98,16 @@ final class Reads {
         Key after = conflictsAfter(call, collection);
         int limit = call.limit();
         return object(call, (view, json) -> {
-            Iterator<Merged> records =
+            RecordCursor records =
                     collection == null ? view.all(after) : view.scan(collection, "", after == null ? "" : after.id());
             Key last = null;
             int found = 0;
             json.writeArrayFieldStart("records");
-            for (int seen = 1; found < limit && seen <= MAX_EXAMINED_FOR_CONFLICTS && records.hasNext(); seen++) {
-                Merged record = records.next();
+            for (int seen = 1;
+                    found < limit
+                            && seen <= MAX_EXAMINED_FOR_CONFLICTS
+                            && records.nextRecord() instanceof Merged record;
+                    seen++) {
                 if (!record.conflicts().isEmpty()) {
                     new RecordWriter(json, lineage).writeWithCollection(record);
                     found++;
@@ -115,15 +117,16 @@ final class Reads {
             }
             json.writeEndArray();
             json.writeStringField(
-                    "next", last != null && records.hasNext() ? last.collection() + "/" + last.id() : null);
+                    "next", last != null && records.nextRecord() != null ? last.collection() + "/" + last.id() : null);
         });
     }
 
     Response collections(Call call) throws IOException {
         return object(call, (view, json) -> {
             json.writeArrayFieldStart("collections");
-            for (Iterator<Merged> rest = view.all(null); rest.hasNext(); ) {
-                String collection = rest.next().key().collection();
+            for (RecordCursor rest = view.all(null); rest.nextRecord() instanceof Merged first; ) {
+                String collection = first.key().collection();
+                rest.close();
                 json.writeString(collection);
                 rest = view.all(new Key(collection, AFTER_EVERY_ID));
             }
@@ -204,8 +207,8 @@ final class Reads {
     private long writeExport(View view, JsonGenerator json, Call call) throws IOException {
         var writer = new RecordWriter(json, lineage);
         long count = 0;
-        for (Iterator<Merged> records = view.all(null); records.hasNext(); ) {
-            writer.writeWithCollection(records.next());
+        for (RecordCursor records = view.all(null); records.nextRecord() instanceof Merged record; ) {
+            writer.writeWithCollection(record);
             json.writeRaw('\n');
             pauseNowAndThen(++count, call);
         }

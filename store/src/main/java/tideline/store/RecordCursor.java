@@ -1,0 +1,36 @@
+package tideline.store;
+
+import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
+import tideline.record.Merged;
+
+/**
+ * Walks some of a {@link View}'s keys in order, starting before the first. It stops at deleted records too: there may
+ * be millions in a row, and the caller must be able to pause or give up among them.
+ */
+public interface RecordCursor extends AutoCloseable {
+    /** Steps to the next key, if there is one. */
+    boolean next();
+
+    Key key();
+
+    /** The record at this key, or null if it has been deleted. */
+    @Nullable
+    Merged record();
+
+    /** Steps to the next record that exists, however far that is. Null at the end. */
+    default @Nullable Merged nextRecord() {
+        while (next()) {
+            if (record() instanceof Merged found) {
+                return found;
+            }
+        }
+        return null;
+    }
+
+    /** Frees the cursor's memory, which is a block of every file that it reads. The next step finds its place again. */
+    void suspend();
+
+    @Override
+    void close();
+}
