@@ -10,6 +10,22 @@ empty disk already takes, and feed the old log back in as if it were a peer. Tha
 into a raised cutoff, and so into snapshots for other replicas. A CRC can locate one wrong byte, but wider damage in a 1 MB frame would pass
 for one about 6% of the time (255 million candidates in 2^32). So frames carry a second, independent CRC to confirm the repair, for four bytes more.
 
+**A depot that knows what it lost.** An outside check flipped one bit in a sole depot's store while its train was away. The depot set the store aside, took
+the path of an empty disk, and so founded a new fleet: `current`, and 404 for saved records. Reusing that path had thrown away the one thing that a damaged
+disk knows and an empty one does not, which is what it used to hold.
+
+| option | why not, or why |
+|---|---|
+| Stay `restoring` until any train has been heard | The first train back may be a new one, or lack another train's writes. |
+| Keep the lost map in the memo | A second record of what the old log's checkpoints already say, and a change of format. |
+| Every replica stays `restoring` until it has all that it held | A train that lost one unsent write would never be current again, though nothing can be done about it. |
+| A depot may not found a fleet while a log that it set aside names writes that it lacks | Chosen. A depot's word still ends restoring, as for an empty disk. |
+
+The same check suspected that the quarantine deletes what may be the only copy. It did, in two ways, each shown by `OnlyCopyTest` before the fix.
+A store that took over half the free space was deleted at once, on the argument that "the log or a peer had" all of it, which is false after a restore, and
+useless when the peer is gone. And when `log/` had been deleted, the store, though sound, was set aside for want of its lineage and then cleared, since no
+log named its writes. Keeping every store would leave a 30 GB replica on a 60 GB disk unable to mend, so a large one now goes when a linked peer holds its writes.
+
 **Not done.** Stranded writes are not made again automatically: with new stamps they would overwrite whatever was edited since.
 Nothing scrubs the disk in the background, so damage waits until it is read.
 

@@ -46,11 +46,10 @@ record Remains(List<Block> blocks, int unbroken) {
     }
 
     /** Null if the segment's head is damaged. */
-    static @Nullable ClockMap checkpointOf(Disk.File file, SegmentName name) {
+    static @Nullable SegmentHead headOf(Disk.File file, SegmentName name) {
         try {
             FrameReader frames = new FrameReader(file, name.number(), 0);
-            return SegmentHead.readFrom(frames.head(name.file()), ClockMap.EMPTY)
-                    .checkpoint();
+            return SegmentHead.readFrom(frames.head(name.file()), ClockMap.EMPTY);
         } catch (MalformedException _) {
             return null;
         }

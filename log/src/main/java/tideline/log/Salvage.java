@@ -26,6 +26,13 @@ public final class Salvage {
         this.segments = new ArrayList<>(SegmentName.among(disk.list()));
     }
 
+    /** Makes a log to set aside in place of one that has gone. It has no blocks, and is spent once these writes are held. */
+    public static void standIn(Disk disk, ClockMap writes) {
+        var head = new SegmentHead(0, writes, ClockMap.EMPTY, Arrivals.at(0));
+        disk.replace(
+                SegmentName.raw(1).file(), CommitFile.headed(1, head.toBytes()).toBytes());
+    }
+
     /**
      * The next blocks, a segment's at most, that may follow on from {@code held}. Some of their writes may be held
      * already. There are none if it is spent, or must wait for writes that only a peer can give.
@@ -55,6 +62,20 @@ public final class Salvage {
     /** Whether every write that it could name was found to be held. */
     public boolean isSpent() {
         return segments.isEmpty();
+    }
+
+    /**
+     * The writes that this log names but never could give back, since they were cut from it or came by snapshot. Only
+     * the store had them. They are several maps, none empty, because the lineage that would join them may be lost.
+     */
+    public List<ClockMap> cutoff() {
+        List<ClockMap> maps = new ArrayList<>();
+        for (SegmentName name : segments) {
+            if (headOf(name) instanceof SegmentHead head) {
+                maps.add(maps.isEmpty() ? head.checkpoint() : head.installed());
+            }
+        }
+        return maps.stream().filter(map -> !map.isEmpty()).toList();
     }
 
     /** Gives the log that replaces this one as much of the lineage as can be read. It must not have begun. */
@@ -111,8 +132,12 @@ public final class Salvage {
     }
 
     private @Nullable ClockMap checkpointOf(SegmentName name) {
+        return headOf(name) instanceof SegmentHead head ? head.checkpoint() : null;
+    }
+
+    private @Nullable SegmentHead headOf(SegmentName name) {
         try (Disk.File file = open(name)) {
-            return Remains.checkpointOf(file, name);
+            return Remains.headOf(file, name);
         }
     }
 

@@ -6,12 +6,14 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.clock.ClockMap;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.record.DiskFullException;
@@ -47,6 +49,7 @@ public final class Server implements AutoCloseable {
     private final Guard guard;
     private final SocketNetwork network;
     private final Replica replica;
+    private final List<ClockMap> onlyInQuarantine;
     private final Node node;
     private final HttpService http;
     private final Channel clientPort;
@@ -86,6 +89,7 @@ public final class Server implements AutoCloseable {
         StoredReplica stored = resources.add(StoredReplica.open(
                 config, folder, new Host(loop, network, random, event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
+        onlyInQuarantine = stored.onlyInQuarantine();
         node = new Node(replica, loop, stored.storage());
         Runs runs = Runs.begin(
                 folder.runs(),
@@ -175,7 +179,8 @@ public final class Server implements AutoCloseable {
     }
 
     private void tidyUntilDone() {
-        loop.offload(Lane.UPKEEP, this::tidy, done -> {
+        boolean replaceable = onlyInQuarantine.stream().allMatch(replica::isHeldByPeer);
+        loop.offload(Lane.UPKEEP, () -> tidy(replaceable), done -> {
             if (!done) {
                 loop.schedule(1_000, this::tidyUntilDone);
             }
@@ -183,8 +188,11 @@ public final class Server implements AutoCloseable {
     }
 
     /** Makes up the reserve, and deletes what was set aside once nothing more can be wanted of it. */
-    private boolean tidy() {
+    private boolean tidy(boolean storesAreReplaceable) {
         try {
+            if (storesAreReplaceable) {
+                folder.quarantine().makeRoom();
+            }
             boolean reserved = folder.reserve().refill();
             return replica.state() != State.RESTORING && folder.quarantine().clearIfSpent() && reserved;
         } catch (IOException e) {

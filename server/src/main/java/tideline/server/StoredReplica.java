@@ -2,8 +2,10 @@ package tideline.server;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.ByteRepair;
 import tideline.log.FileDisk;
@@ -18,8 +20,12 @@ import tideline.sync.Replica;
 import tideline.sync.Storage;
 import tideline.sync.host.Host;
 
-/** A replica, recovered from the log and the store in its data folder, and not yet started. */
-record StoredReplica(Replica replica, Storage storage) implements AutoCloseable {
+/**
+ * A replica, recovered from the log and the store in its data folder, and not yet started.
+ *
+ * @param onlyInQuarantine writes of which this disk's only copy is in a store that was set aside
+ */
+record StoredReplica(Replica replica, Storage storage, List<ClockMap> onlyInQuarantine) implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
     /** Enough to repair the log and then set aside both parts. A disk that needs more spoils what it is given. */
@@ -57,14 +63,23 @@ record StoredReplica(Replica replica, Storage storage) implements AutoCloseable 
         }
         var lineage = new Lineage();
         var disk = new FileDisk(folder.log());
-        folder.quarantine().bequeath(disk);
+        Quarantine quarantine = folder.quarantine();
+        quarantine.bequeath(disk);
         try (var opened = new Closer()) {
             Log log = opened.add(
                     Log.open(disk, lineage, LogLimits.of(config.logRetention().toMillis(), config.logMaxBytes())));
+            if (log.extent().oldest().isEmpty() && quarantine.onlyInStores().isEmpty()) {
+                // The logs have every write, and replaying them may need the room.
+                quarantine.makeRoom();
+            }
             Store store = opened.add(RocksStore.open(folder.store(), lineage));
-            var storage =
-                    new Storage(disk, lineage, log, store, folder.quarantine().logs());
-            var stored = new StoredReplica(Replica.open(config.replica(), host, storage), storage);
+            if (!lineage.knows(store.applied())) {
+                quarantine.awaitWrites(store.applied());
+                throw new StoreDamagedException("the store holds writes whose lineage is lost");
+            }
+            var storage = new Storage(disk, lineage, log, store, quarantine.logs());
+            var stored = new StoredReplica(
+                    Replica.open(config.replica(), host, storage), storage, quarantine.onlyInStores());
             opened.keepOpen();
             return stored;
         }

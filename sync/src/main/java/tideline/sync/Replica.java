@@ -125,6 +125,11 @@ public final class Replica {
         return waiters.await(() -> source.confirmations().covers(tag), then);
     }
 
+    /** Whether a peer that is linked now is known to hold all these writes. */
+    public boolean isHeldByPeer(ClockMap writes) {
+        return links.isHeldByPeer(writes);
+    }
+
     /** From any thread. */
     public State state() {
         return standing.state();
@@ -179,7 +184,7 @@ public final class Replica {
             source.upkeep().tick(sink.committer().isDiskFull());
             source.snapshots().tick(sink.committer().isDiskFull());
             sink.installation().tick(sink.turn());
-            salvager.tick(!standing.needsRestoring());
+            salvager.tick(!standing.awaitsDepot());
             settle();
             memoKeeper.saveIfDue();
         }

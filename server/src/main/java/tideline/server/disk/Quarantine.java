@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import tideline.clock.ClockMap;
 import tideline.log.Disk;
 import tideline.log.FileDisk;
 import tideline.log.Log;
@@ -37,11 +38,30 @@ public final class Quarantine {
         take(log, "log");
     }
 
-    /** A store holds nothing that the log or a peer never had, so it goes at once if its successor needs the room. */
     public void takeStore(Path store) throws IOException {
-        Path aside = take(store, "store");
-        if (Trees.sizeBytes(aside) > new FileDisk(folder).usableBytes() / 2) {
-            Trees.delete(aside);
+        take(store, "store");
+    }
+
+    /** Records what a store holds, before it is set aside with no log to say so. */
+    public void awaitWrites(ClockMap writes) {
+        Salvage.standIn(new FileDisk(nextPlace("log")), writes);
+        new FileDisk(folder).syncFolder();
+    }
+
+    /** The writes that only the stores here had, on this disk. Reads every segment's head. */
+    public List<ClockMap> onlyInStores() throws IOException {
+        return logs().stream().flatMap(log -> log.cutoff().stream()).toList();
+    }
+
+    /**
+     * Deletes the stores here if their successor needs the room. Even a damaged store may be the last copy of its
+     * writes, so the caller must know of another.
+     */
+    public void makeRoom() throws IOException {
+        for (Path store : setAside("store")) {
+            if (Trees.sizeBytes(store) > new FileDisk(folder).usableBytes() / 2) {
+                Trees.delete(store);
+            }
         }
     }
 
@@ -72,24 +92,29 @@ public final class Quarantine {
     }
 
     private List<Disk> logDisks() throws IOException {
+        return setAside("log").stream().<Disk>map(FileDisk::new).toList();
+    }
+
+    private List<Path> setAside(String kind) throws IOException {
         return Trees.children(folder).stream()
-                .filter(path -> path.toString().endsWith("-log"))
-                .<Disk>map(FileDisk::new)
+                .filter(path -> path.toString().endsWith("-" + kind))
                 .toList();
     }
 
-    private Path take(Path damaged, String kind) throws IOException {
-        Disk here = new FileDisk(folder);
-        int last = here.list().stream()
-                .filter(name -> name.matches("[0-9]{4}-.*"))
-                .mapToInt(name -> Integer.parseInt(name.substring(0, 4)))
-                .max()
-                .orElse(0);
-        Path aside = folder.resolve("%04d-%s".formatted(last + 1, kind));
-        Files.move(damaged, aside, StandardCopyOption.ATOMIC_MOVE);
-        here.syncFolder();
+    private void take(Path damaged, String kind) throws IOException {
+        Files.move(damaged, nextPlace(kind), StandardCopyOption.ATOMIC_MOVE);
+        new FileDisk(folder).syncFolder();
         // Makes the empty successor, and syncs the folder that both changed.
         new FileDisk(damaged).syncFolder();
-        return aside;
+    }
+
+    private Path nextPlace(String kind) {
+        int last = new FileDisk(folder)
+                .list().stream()
+                        .filter(name -> name.matches("[0-9]{4}-.*"))
+                        .mapToInt(name -> Integer.parseInt(name.substring(0, 4)))
+                        .max()
+                        .orElse(0);
+        return folder.resolve("%04d-%s".formatted(last + 1, kind));
     }
 }

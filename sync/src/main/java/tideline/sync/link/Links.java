@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.sync.Event;
 import tideline.sync.Status;
 import tideline.sync.host.Connection;
@@ -96,6 +97,10 @@ public final class Links implements Installation.Barrier {
         return !context.isDepot()
                 && sessions.stream()
                         .anyMatch(session -> session.heard().stance() instanceof Stance stance && stance.cutOff());
+    }
+
+    public boolean isHeldByPeer(ClockMap writes) {
+        return sessions.stream().anyMatch(session -> session.heldByPeer().covers(writes));
     }
 
     @Override

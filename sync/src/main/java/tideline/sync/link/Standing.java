@@ -46,10 +46,10 @@ public final class Standing {
         this.fleet = fleet;
         this.salvager = salvager;
         boolean alone = context.settings().peers().isEmpty();
-        needsRestoring = restoring && !(alone && context.isDepot());
+        needsRestoring = restoring && !(isSoleDepot() && salvager.isComplete());
         deadlines = new Deadlines(
                 needsRestoring || salvager.isPending(), alone ? Targets.NEVER : Long.MIN_VALUE, Targets.NEVER);
-        if (alone && context.isDepot()) {
+        if (isSoleDepot()) {
             fleet.found();
         }
     }
@@ -62,6 +62,11 @@ public final class Standing {
     /** What the memo should say. The state follows once it does, so that a crash cannot take the state back. */
     public boolean needsRestoring() {
         return needsRestoring;
+    }
+
+    /** Whether it has yet to catch up from a depot, and may hope to. */
+    public boolean awaitsDepot() {
+        return needsRestoring && !isSoleDepot();
     }
 
     public @Nullable Long currentAsOfMillis() {
@@ -98,8 +103,10 @@ public final class Standing {
                 vouched |= session.heard().targets().hasVouched();
             }
         }
-        newFleetRadius = isRestoring() && context.isDepot() && dialler.hasHeardFromAll() ? radiusAmong(sessions) : 0;
-        if (needsRestoring && newFleetRadius == WHOLE_FLEET_RADIUS) {
+        // A depot that knows of writes which it has lost knows that the fleet is not new. A train may bring them back.
+        boolean mayBeNewFleet = isRestoring() && context.isDepot() && salvager.isComplete();
+        newFleetRadius = mayBeNewFleet && dialler.hasHeardFromAll() ? radiusAmong(sessions) : 0;
+        if (needsRestoring && mayBeNewFleet && (isSoleDepot() || newFleetRadius == WHOLE_FLEET_RADIUS)) {
             fleet.found();
             needsRestoring = false;
         }
@@ -118,6 +125,10 @@ public final class Standing {
             context.report(new Event.StateChanged(state));
             context.changed();
         }
+    }
+
+    private boolean isSoleDepot() {
+        return context.isDepot() && context.settings().peers().isEmpty();
     }
 
     /** One more than the least of its neighbours', and 0 if any of them has something to restore from. */

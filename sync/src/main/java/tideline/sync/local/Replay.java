@@ -11,7 +11,6 @@ import tideline.log.Salvage;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.Store;
-import tideline.store.StoreDamagedException;
 import tideline.sync.Storage;
 
 /** Brings the log and the store into step at a start, before anything reads either. */
@@ -21,14 +20,12 @@ public final class Replay {
     private Replay() {}
 
     /**
+     * The lineage must know the store's writes.
+     *
      * @throws LogDamagedException if the log cannot supply what the store lacks
-     * @throws StoreDamagedException if the store's writes mean nothing, because their lineage is lost
      */
     public static void run(Storage storage, long wallMillis) {
         ClockMap applied = storage.store().applied();
-        if (!storage.lineage().knows(applied)) {
-            throw new StoreDamagedException("the store holds writes whose lineage is lost");
-        }
         if (!logged(storage).covers(applied)) {
             // The crash came between a snapshot's install and the raising of the log's maps, or the log is new.
             storage.log().raise(applied);

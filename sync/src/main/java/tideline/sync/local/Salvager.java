@@ -2,6 +2,7 @@ package tideline.sync.local;
 
 import java.util.List;
 import tideline.clock.Coverage;
+import tideline.log.Extent;
 import tideline.log.Salvage;
 import tideline.record.block.Block;
 import tideline.sync.Event;
@@ -36,16 +37,25 @@ public final class Salvager {
         return pending;
     }
 
+    /** Whether every write that the replica is known to have held before the damage is readable again. */
+    public boolean isComplete() {
+        return spent && applier.hasApplied(placedThrough);
+    }
+
     /** Goes on trying after its turn is over, since a peer that was away may yet bring what a gap held. */
     public void tick(boolean caughtUp) {
         if (busy || (spent && !pending)) {
             return;
         }
         busy = true;
-        Coverage held = context.coverage(context.newest());
+        Extent extent = context.log().extent();
+        Coverage held = context.coverage(extent.newest());
         context.loop().offload(Lane.UPKEEP, () -> nextOffer(held, caughtUp), offer -> {
             busy = false;
-            spent = offer.spent();
+            if (offer.spent() && !spent) {
+                spent = true;
+                placedThrough = extent.end();
+            }
             if (!offer.blocks().isEmpty()) {
                 place(offer.blocks(), caughtUp);
             } else if (pending && (caughtUp || spent) && applier.hasApplied(placedThrough)) {
