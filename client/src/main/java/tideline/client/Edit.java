@@ -9,10 +9,19 @@ import org.jspecify.annotations.Nullable;
  * One write to be made, in the shape of a batch line. Start from {@link #put}, {@link #patch} or {@link #delete}.
  *
  * @param resolves the conflicting values that this write settles
+ * @param ifMatch the ETag that the record must have, or {@code *} for any
+ * @param ifNoneMatch {@code *} if the record must not exist
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Edit(
-        Op op, String collection, String id, @Nullable Json body, Merge merge, List<Tag> resolves) {
+        Op op,
+        String collection,
+        String id,
+        @Nullable Json body,
+        Merge merge,
+        List<Tag> resolves,
+        @JsonProperty("if_match") @Nullable String ifMatch,
+        @JsonProperty("if_none_match") @Nullable String ifNoneMatch) {
     public enum Op {
         @JsonProperty("put")
         PUT,
@@ -38,23 +47,33 @@ public record Edit(
 
     /** Sets the body's fields and removes all others. */
     public static Edit put(String collection, String id, Object body) {
-        return new Edit(Op.PUT, collection, id, Json.of(body), Merge.KEEP, List.of());
+        return new Edit(Op.PUT, collection, id, Json.of(body), Merge.KEEP, List.of(), null, null);
     }
 
     /** Sets the given fields, and removes those given as null. */
     public static Edit patch(String collection, String id, Object fields) {
-        return new Edit(Op.PATCH, collection, id, Json.of(fields), Merge.KEEP, List.of());
+        return new Edit(Op.PATCH, collection, id, Json.of(fields), Merge.KEEP, List.of(), null, null);
     }
 
     public static Edit delete(String collection, String id) {
-        return new Edit(Op.DELETE, collection, id, null, Merge.KEEP, List.of());
+        return new Edit(Op.DELETE, collection, id, null, Merge.KEEP, List.of(), null, null);
     }
 
     public Edit merging(Merge merge) {
-        return new Edit(op, collection, id, body, merge, resolves);
+        return new Edit(op, collection, id, body, merge, resolves, ifMatch, ifNoneMatch);
     }
 
     public Edit resolving(List<Tag> conflicts) {
-        return new Edit(op, collection, id, body, merge, conflicts);
+        return new Edit(op, collection, id, body, merge, conflicts, ifMatch, ifNoneMatch);
+    }
+
+    /** Refused, with the rest of its batch, unless the record on that replica still has this {@link Stored#etag}. */
+    public Edit ifUnchanged(String etag) {
+        return new Edit(op, collection, id, body, merge, resolves, etag, null);
+    }
+
+    /** Refused, with the rest of its batch, if that replica has the record. */
+    public Edit ifAbsent() {
+        return new Edit(op, collection, id, body, merge, resolves, null, "*");
     }
 }

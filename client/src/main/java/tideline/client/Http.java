@@ -23,6 +23,7 @@ import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.ssl.SSLContexts;
@@ -34,7 +35,7 @@ import tideline.client.TidelineException.Refused;
 
 /** The calls to one replica: adds the token, and turns every failure into a {@link TidelineException}. Thread-safe. */
 final class Http implements AutoCloseable {
-    record Answer(int status, String body) {}
+    record Answer(int status, String body, @Nullable String etag) {}
 
     /** How long a replica may stay silent, on top of any wait that it was asked for. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -67,8 +68,8 @@ final class Http implements AutoCloseable {
                 .build();
     }
 
-    String get(Target target, Wait wait) {
-        return exchange(request("GET", target, wait)).body();
+    Answer get(Target target, Wait wait) {
+        return exchange(request("GET", target, wait));
     }
 
     Answer post(Target target, Wait wait, String ndjson) {
@@ -112,7 +113,8 @@ final class Http implements AutoCloseable {
     private Answer exchange(HttpUriRequestBase request) {
         try {
             ClassicHttpResponse response = open(request);
-            return new Answer(response.getCode(), readAndClose(response));
+            Header etag = response.getFirstHeader("ETag");
+            return new Answer(response.getCode(), readAndClose(response), etag == null ? null : etag.getValue());
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }

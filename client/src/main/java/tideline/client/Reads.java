@@ -16,12 +16,12 @@ record Reads(Http http, Wait condition) {
     /** A record on the wire, where the collection is left out if the path has named it. */
     private record Shown(
             @Nullable String collection, String id, Json body, Tag tag, Map<String, List<Conflict>> conflicts) {
-        <T> Stored<T> in(String asked, Class<T> type) {
-            return new Stored<>(asked, id, body.as(type), tag, conflicts);
+        <T> Stored<T> in(String asked, Class<T> type, @Nullable String etag) {
+            return new Stored<>(asked, id, body.as(type), tag, conflicts, etag);
         }
 
         Stored<Json> untyped() {
-            return in(Objects.requireNonNull(collection), Json.class);
+            return in(Objects.requireNonNull(collection), Json.class, null);
         }
     }
 
@@ -29,8 +29,8 @@ record Reads(Http http, Wait condition) {
 
     <T> Optional<Stored<T>> get(String collection, String id, Class<T> type) {
         try {
-            return Optional.of(
-                    read(Target.of("records", collection, id), Shown.class).in(collection, type));
+            Http.Answer answer = http.get(Target.of("records", collection, id), condition);
+            return Optional.of(Json.read(answer.body(), Shown.class).in(collection, type, answer.etag()));
         } catch (Refused refused) {
             if (refused.status() == 404) {
                 return Optional.empty();
@@ -41,7 +41,7 @@ record Reads(Http http, Wait condition) {
 
     <T> Stream<Stored<T>> scan(String collection, Range range, Class<T> type) {
         Target target = Target.of("records", collection).with("prefix", range.prefix());
-        return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, type));
+        return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, type, null));
     }
 
     Stream<Stored<Json>> conflicts() {
@@ -57,7 +57,7 @@ record Reads(Http http, Wait condition) {
     }
 
     <T> T read(Target target, Class<T> type) {
-        return Json.read(http.get(target, condition), type);
+        return Json.read(http.get(target, condition).body(), type);
     }
 
     private Stream<Shown> pages(Target target, @Nullable String after, long limit) {

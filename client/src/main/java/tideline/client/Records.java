@@ -2,9 +2,12 @@ package tideline.client;
 
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.client.TidelineException.Refused;
 
 /**
  * One collection, read and written as {@code T}. Writes here merge by {@code keep}; for other rules and for batches,
@@ -44,6 +47,28 @@ public final class Records<T> {
         return replica.write(Edit.delete(collection, id));
     }
 
+    /** Puts a record unless this replica has it, and gives no tag if it has. */
+    public Optional<Tag> putIfAbsent(String id, T body) {
+        return attempt(Edit.put(collection, id, Json.of(body)).ifAbsent());
+    }
+
+    /**
+     * Patches a record with fields worked out from its body, and starts again if it has changed meanwhile. So no
+     * update by another client of this replica is lost; those made on other replicas merge as ever. Gives no tag if
+     * there is no such record.
+     */
+    public Optional<Tag> update(String id, Function<T, Map<String, ?>> change) {
+        for (Optional<Stored<T>> seen = get(id); seen.isPresent(); seen = get(id)) {
+            String etag = Objects.requireNonNull(seen.get().etag(), "this replica is too old for conditional writes");
+            Optional<Tag> saved = attempt(
+                    Edit.patch(collection, id, change.apply(seen.get().body())).ifUnchanged(etag));
+            if (saved.isPresent()) {
+                return saved;
+            }
+        }
+        return Optional.empty();
+    }
+
     /**
      * Sets a field and settles the conflicts that {@code seen} shows on it. Another replica's value that has arrived
      * since, and lost, stays a conflict.
@@ -51,5 +76,16 @@ public final class Records<T> {
     public Tag resolve(Stored<T> seen, String field, @Nullable Object value) {
         Edit choice = Edit.patch(collection, seen.id(), Collections.singletonMap(field, value));
         return replica.write(choice.resolving(seen.conflictTags(field)));
+    }
+
+    private Optional<Tag> attempt(Edit conditional) {
+        try {
+            return Optional.of(replica.write(conditional));
+        } catch (Refused refused) {
+            if (refused.isPreconditionFailure()) {
+                return Optional.empty();
+            }
+            throw refused;
+        }
     }
 }

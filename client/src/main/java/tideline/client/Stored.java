@@ -1,15 +1,24 @@
 package tideline.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record as a replica shows it.
  *
  * @param tag the newest write visible in it
  * @param conflicts by field, the values written concurrently with the one in the body
+ * @param etag for {@link Edit#ifUnchanged}. Only a record that was read alone has one, and not those of a scan.
  */
-public record Stored<T>(String collection, String id, T body, Tag tag, Map<String, List<Conflict>> conflicts) {
+public record Stored<T>(
+        String collection,
+        String id,
+        T body,
+        Tag tag,
+        Map<String, List<Conflict>> conflicts,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag) {
     /** A value that lost to the one in the body, and stays until a write resolves it. */
     public record Conflict(Json value, Tag tag) {}
 

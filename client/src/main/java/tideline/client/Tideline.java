@@ -93,7 +93,7 @@ public final class Tideline implements AutoCloseable {
 
     /** The replica's state, links and progress, as {@code /openapi.json} describes them. */
     public JsonNode status() {
-        return Json.read(http.get(Target.of("status"), Wait.NONE), JsonNode.class);
+        return Json.read(http.get(Target.of("status"), Wait.NONE).body(), JsonNode.class);
     }
 
     @Override

@@ -21,6 +21,11 @@ public abstract sealed class TidelineException extends RuntimeException {
             return status;
         }
 
+        /** The record was not as an edit's condition asked. Read it, and decide again. */
+        public boolean isPreconditionFailure() {
+            return status == 412;
+        }
+
         /** The same call may succeed later: a wait timed out, the replica is restoring, or its disk is full. */
         public boolean isTemporary() {
             return status == 503 || status == 507;

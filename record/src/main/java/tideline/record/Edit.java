@@ -9,4 +9,8 @@ import tideline.clock.Tag;
  * @param fields each name at most once
  * @param resolves other writers' conflicting values that this edit settles
  */
-public record Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves) {}
+public record Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
+    public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves) {
+        this(op, merge, key, fields, resolves, Precondition.NONE);
+    }
+}

@@ -2,6 +2,7 @@ package tideline.store;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -71,11 +72,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
+    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
         makeRoom(2 * budget.backlogBytes());
         try (ContentsView view = openView()) {
-            return standings.prepare(view, edits, writer, first, wallMillis);
+            return standings.prepare(view, choose.apply(view), writer, first, wallMillis);
         }
     }
 

@@ -1,6 +1,7 @@
 package tideline.store;
 
 import java.util.List;
+import java.util.function.Function;
 import tideline.clock.ClockMap;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
@@ -39,9 +40,16 @@ public interface Store extends AutoCloseable {
      * Makes writes of a writer's edits, with consecutive ticks from {@code first}. Each sees the edits before it, and
      * its stamp outranks theirs and that of everything applied. Changes nothing that is shown. On the local thread.
      *
+     * @param choose picks the edits, given the very view that their writes are made from. So a write never replaces a
+     *     value that arrived after its precondition was checked.
      * @param first its clock need not be in the lineage yet
      */
-    List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis);
+    List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis);
+
+    /** For edits without preconditions. */
+    default List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
+        return prepare(_ -> edits, writer, first, wallMillis);
+    }
 
     /** Shows prepared writes, now logged, at one instant. On the local thread, before the next {@link #prepare}. */
     void applyLocal(List<Write> writes, List<Spans> spans);

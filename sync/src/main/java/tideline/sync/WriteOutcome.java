@@ -10,4 +10,7 @@ public sealed interface WriteOutcome {
 
     /** Nothing was saved, and the edits may be sent again. */
     record DiskFull() implements WriteOutcome {}
+
+    /** Nothing was saved, because the precondition of the edit at this index does not hold. */
+    record PreconditionFailed(int index) implements WriteOutcome {}
 }

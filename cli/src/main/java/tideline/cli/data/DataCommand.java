@@ -31,7 +31,8 @@ import tideline.client.TidelineException.Refused;
             "2:Bad arguments or input.",
             "3:No such record.",
             "4:What was waited for has not happened yet. A write is saved all the same.",
-            "5:The replica did not answer. A write may or may not be saved."
+            "5:The replica did not answer. A write may or may not be saved.",
+            "6:The record was not as --if-match or --if-none-match asked. Nothing was saved."
         })
 abstract class DataCommand implements Callable<Integer> {
     @Mixin

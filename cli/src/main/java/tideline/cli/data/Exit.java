@@ -7,7 +7,8 @@ enum Exit {
     BAD_USAGE(2),
     NOT_FOUND(3),
     NOT_YET(4),
-    NO_ANSWER(5);
+    NO_ANSWER(5),
+    PRECONDITION_FAILED(6);
 
     final int code;
 
@@ -18,6 +19,7 @@ enum Exit {
     static Exit ofRefusal(int httpStatus) {
         return switch (httpStatus) {
             case 400, 413 -> BAD_USAGE;
+            case 412 -> PRECONDITION_FAILED;
             case 503 -> NOT_YET;
             default -> FAILED;
         };

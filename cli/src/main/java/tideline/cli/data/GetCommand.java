@@ -8,7 +8,7 @@ import tideline.client.Json;
 import tideline.client.Stored;
 import tideline.client.Tideline;
 
-@Command(name = "get", description = "Prints one record, with its tag and conflicts.")
+@Command(name = "get", description = "Prints one record, with its tag, ETag and conflicts.")
 public final class GetCommand extends ReadCommand {
     @Parameters(index = "0", paramLabel = "COLLECTION")
     private String collection = "";
@@ -23,7 +23,8 @@ public final class GetCommand extends ReadCommand {
             return fail(Exit.NOT_FOUND, "this replica has no record " + collection + "/" + id);
         }
         Stored<Json> record = found.get();
-        print(record, record.body().indented() + "\n  tag: " + record.tag() + Text.conflicts(record));
+        String etag = record.etag() == null ? "" : "\n  etag: " + record.etag();
+        print(record, record.body().indented() + "\n  tag: " + record.tag() + etag + Text.conflicts(record));
         return Exit.DONE;
     }
 }

@@ -3,6 +3,7 @@ package tideline.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -39,6 +40,8 @@ public final class ImportCommand extends DataCommand {
             @Nullable Json body,
             Edit.@Nullable Merge merge,
             @Nullable List<Tag> resolves,
+            @JsonProperty("if_match") @Nullable String ifMatch,
+            @JsonProperty("if_none_match") @Nullable String ifNoneMatch,
             @Nullable Map<String, Json> conflicts) {}
 
     @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
@@ -97,7 +100,9 @@ public final class ImportCommand extends DataCommand {
                 line.id(),
                 line.body(),
                 requireNonNullElse(line.merge(), Edit.Merge.KEEP),
-                requireNonNullElse(line.resolves(), List.of())));
+                requireNonNullElse(line.resolves(), List.of()),
+                line.ifMatch(),
+                line.ifNoneMatch()));
         batchChars += text.length();
         if (batch.size() == BATCH_LINES || batchChars >= BATCH_CHARS) {
             save(replica);

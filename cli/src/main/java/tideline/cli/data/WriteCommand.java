@@ -37,6 +37,12 @@ public abstract sealed class WriteCommand extends DataCommand {
     @Option(names = "--resolves", paramLabel = "TAG", split = ",", description = "Conflicting values to settle.")
     private List<String> resolves = List.of();
 
+    @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the record is as `get` showed it.")
+    private @Nullable String ifMatch;
+
+    @Option(names = "--if-none-match", description = "Only if there is no such record.")
+    private boolean ifAbsent;
+
     @Option(names = "--wait-for", paramLabel = "peer", description = "Wait until a second replica has the write.")
     private @Nullable WaitFor waitFor;
 
@@ -47,13 +53,24 @@ public abstract sealed class WriteCommand extends DataCommand {
 
     @Override
     final Exit run(Tideline replica) throws IOException {
-        var batch = List.of(
-                edit().merging(merge).resolving(resolves.stream().map(Tag::new).toList()));
+        var batch = List.of(withCondition(edit())
+                .merging(merge)
+                .resolving(resolves.stream().map(Tag::new).toList()));
         Saved saved = waitFor == WaitFor.PEER ? replica.writeThrough(batch, timeout) : replica.write(batch);
         print(Map.of("tag", saved.last()), saved.last().text());
         return waitFor == WaitFor.PEER && !saved.onPeer()
                 ? fail(Exit.NOT_YET, "saved here, but no peer has it yet; it is sent as soon as one can be reached")
                 : Exit.DONE;
+    }
+
+    private Edit withCondition(Edit edit) {
+        if (ifMatch == null) {
+            return ifAbsent ? edit.ifAbsent() : edit;
+        }
+        if (ifAbsent) {
+            throw new IllegalArgumentException("give --if-match or --if-none-match, not both");
+        }
+        return edit.ifUnchanged(ifMatch);
     }
 
     private static Json parse(String body) throws IOException {

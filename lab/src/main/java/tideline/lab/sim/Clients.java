@@ -66,6 +66,7 @@ final class Clients {
                     switch (outcome) {
                         case WriteOutcome.Saved(List<Tag> tags) -> onSaved(machine, edits, tags);
                         case WriteOutcome.DiskFull() -> onRefused(machine, edits, sentAtMillis);
+                        case WriteOutcome.PreconditionFailed _ -> throw new IllegalStateException("none was given");
                     }
                 }));
     }

@@ -3,6 +3,7 @@ package tideline.lab.sim;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
@@ -72,8 +73,9 @@ final class MemoryStore implements Store {
     }
 
     @Override
-    public List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
+    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
         flushIfCrowded();
+        List<Edit> edits = choose.apply(shown);
         List<Write> writes =
                 new Origin(lineage, writer, shown::stateOf).prepare(edits, first, shown.highestStamp(), wallMillis);
         ledger.propose(writes, writer, shown.writes());

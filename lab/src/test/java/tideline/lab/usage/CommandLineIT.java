@@ -20,6 +20,7 @@ import tideline.cli.Main;
 import tideline.client.Endpoint;
 import tideline.client.Json;
 import tideline.client.Range;
+import tideline.client.Records;
 import tideline.client.Tideline;
 import tideline.lab.fleet.Ports;
 import tideline.lab.fleet.ReplicaSpec;
@@ -52,8 +53,28 @@ class CommandLineIT {
         Outcome read = tideline("get", "assets", "@Gleis 3/ü", "--wait-for", tag, "--json");
 
         assertEquals("""
-                {"collection":"assets","id":"@Gleis 3/ü","body":%s,"tag":"%s","conflicts":{}}
-                """.formatted(body, tag), read.out());
+                {"collection":"assets","id":"@Gleis 3/ü","body":%s,"tag":"%s","conflicts":{},"etag":%s}
+                """.formatted(body, tag, Json.of(etag("assets", "@Gleis 3/ü"))), read.out());
+    }
+
+    @Test
+    void aConditionalWriteIsSavedOnlyWhileItsConditionHolds() throws Exception {
+        record Stock(int count) {}
+        Records<Stock> stock = client.records("stock", Stock.class);
+        assertTrue(stock.putIfAbsent("rails", new Stock(1)).isPresent());
+        assertTrue(stock.putIfAbsent("rails", new Stock(0)).isEmpty());
+        String stale = etag("stock", "rails");
+
+        stock.update("rails", seen -> {
+            if (seen.count() == 1) {
+                stock.put("rails", new Stock(10));
+            }
+            return Map.of("count", seen.count() + 1);
+        });
+
+        assertEquals(6, exitCode(GuardedDepot.WRITE_TOKEN, "delete", "stock", "rails", "--if-match", stale));
+        assertEquals(6, exitCode(GuardedDepot.WRITE_TOKEN, "put", "stock", "rails", "{}", "--if-none-match"));
+        assertEquals(new Stock(11), stock.get("rails").orElseThrow().body());
     }
 
     @Test
@@ -111,6 +132,10 @@ class CommandLineIT {
 
         assertTrue(listed.contains("gone"));
         assertFalse(listed.contains("\033"));
+    }
+
+    private static String etag(String collection, String id) {
+        return client.records(collection, Json.class).get(id).orElseThrow().etag();
     }
 
     /** In this JVM, which is quicker, and will do for a command that prints nothing. */

@@ -97,6 +97,12 @@ class OpenApiIT {
     }
 
     @Test
+    void aFailedConditionAnswersAsDescribed() throws Exception {
+        Operation put = api.operation("putRecord");
+        call(412, put, depot + pathTo(put, "D1"), Map.of("If-None-Match", "*"));
+    }
+
+    @Test
     void theFeedsEventsAreAsDescribed() throws Exception {
         Operation follow = api.operation("followChanges");
         String url = depot + follow.path();

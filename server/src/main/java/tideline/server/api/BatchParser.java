@@ -57,7 +57,8 @@ final class BatchParser {
 
     /** The members of one line, in whatever order they come. A null one counts as left out. */
     private static final class Line {
-        private static final List<String> MEMBERS = List.of("op", "collection", "id", "body", "merge", "resolves");
+        private static final List<String> MEMBERS =
+                List.of("op", "collection", "id", "body", "merge", "resolves", "if_match", "if_none_match");
 
         private @Nullable Op op;
         private @Nullable String collection;
@@ -65,6 +66,8 @@ final class BatchParser {
         private @Nullable List<Field> body;
         private Merge merge;
         private List<Tag> resolves = List.of();
+        private @Nullable String ifMatch;
+        private @Nullable String ifNoneMatch;
 
         Line(Merge merge) {
             this.merge = merge;
@@ -101,6 +104,8 @@ final class BatchParser {
                 case "id" -> id = json.string();
                 case "body" -> body = BodyParser.fields(json);
                 case "merge" -> merge = Inputs.merge(json.word());
+                case "if_match" -> ifMatch = json.string();
+                case "if_none_match" -> ifNoneMatch = json.string();
                 default -> resolves = tags(json);
             }
         }
@@ -127,7 +132,13 @@ final class BatchParser {
             if (op == Op.DELETE && !fields.isEmpty()) {
                 throw badRequest("A delete has no 'body'. To remove some fields, patch them to null.");
             }
-            return new Edit(op, merge, Inputs.key(collection, id), BodyParser.forOp(op, fields), resolves);
+            return new Edit(
+                    op,
+                    merge,
+                    Inputs.key(collection, id),
+                    BodyParser.forOp(op, fields),
+                    resolves,
+                    Inputs.precondition(ifMatch, ifNoneMatch));
         }
     }
 }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Key;
+import tideline.record.Precondition;
 import tideline.server.Units;
 import tideline.server.http.Request;
 import tideline.server.http.Target;
@@ -52,6 +53,10 @@ record Call(Request request, Target target) {
         return tags == null
                 ? List.of()
                 : Arrays.stream(tags.split(",", -1)).map(Inputs::tag).toList();
+    }
+
+    Precondition precondition() {
+        return Inputs.precondition(request.listHeader("If-Match"), request.listHeader("If-None-Match"));
     }
 
     int limit() {

@@ -1,15 +1,18 @@
 package tideline.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 import static tideline.server.http.Problem.badRequest;
 import static tideline.server.http.Problem.quote;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Precondition;
 
 /** Turns a client's words into checked values, or into a 400 that says what would have been right. */
 final class Inputs {
@@ -53,6 +56,26 @@ final class Inputs {
             case "patch" -> Op.PATCH;
             case "delete" -> Op.DELETE;
             default -> throw badRequest("The op must be put, patch or delete, not " + quote(text) + ".");
+        };
+    }
+
+    /** From the two headers, or from the members of a batch line that stand for them. */
+    static Precondition precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
+        if (ifNoneMatch != null) {
+            if (ifMatch != null || !ifNoneMatch.equals("*")) {
+                throw badRequest("A write takes one condition: If-Match with an ETag, or If-None-Match with *.");
+            }
+            return new Precondition.Absent();
+        }
+        return switch (ifMatch) {
+            case null -> Precondition.NONE;
+            case "*" -> new Precondition.Present();
+            // The quotes are easily lost in a shell, or in a batch line's own.
+            default ->
+                new Precondition.Unchanged(Arrays.stream(ifMatch.split(",", -1))
+                        .map(String::strip)
+                        .map(entityTag -> entityTag.endsWith("\"") ? entityTag : '"' + entityTag + '"')
+                        .collect(toUnmodifiableSet()));
         };
     }
 

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
+import tideline.record.EntityTag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -50,7 +51,8 @@ final class Reads {
         if (record == null) {
             return Api.explain(missing(state), state);
         }
-        return Api.stamp(JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record)), state);
+        return Api.stamp(JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record)), state)
+                .header("ETag", EntityTag.of(record));
     }
 
     Response scan(Call call) throws IOException {

@@ -11,6 +11,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Precondition;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.sync.WriteOutcome;
@@ -32,8 +33,10 @@ final class Writes {
         Merge merge = Inputs.merge(call.parameter("merge"));
         List<Tag> resolves = call.resolves();
         Duration peerTimeout = peerTimeout(call);
+        Precondition precondition = call.precondition();
         List<Field> fields = op == Op.DELETE ? List.of() : BodyParser.forOp(op, fields(call));
-        Tag tag = save(List.of(new Edit(op, merge, key, fields, resolves))).getFirst();
+        Tag tag = save(List.of(new Edit(op, merge, key, fields, resolves, precondition)))
+                .getFirst();
         return JsonOutput.object(
                 statusAfterWaiting(tag, peerTimeout, call), json -> json.writeStringField("tag", lineage.format(tag)));
     }
@@ -41,6 +44,9 @@ final class Writes {
     Response batch(Call call) throws IOException {
         Merge merge = Inputs.merge(call.parameter("merge"));
         Duration peerTimeout = peerTimeout(call);
+        if (!(call.precondition() instanceof Precondition.None)) {
+            throw Problem.badRequest("A batch takes its conditions in its lines, as 'if_match' or 'if_none_match'.");
+        }
         List<Tag> tags =
                 save(BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge));
         int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
@@ -70,7 +76,14 @@ final class Writes {
             }
             case WriteOutcome.DiskFull() ->
                 throw new Problem(507, "The disk is full, and nothing was saved. Free some space, and send it again.");
+            case WriteOutcome.PreconditionFailed(int index) -> throw preconditionFailed(edits.get(index));
         };
+    }
+
+    private static Problem preconditionFailed(Edit edit) {
+        String record = Problem.quote(edit.key().collection() + "/" + edit.key().id());
+        String reason = edit.precondition() instanceof Precondition.Absent ? " exists" : " has changed or is not there";
+        return new Problem(412, "Nothing was saved, because " + record + reason + ". Read it, and decide again.");
     }
 
     /** How long to wait for a peer, or null for not at all. */

@@ -55,6 +55,11 @@ public final class Request {
         return head.headers().get(name);
     }
 
+    /** For a header that is a list, which may come over several lines. */
+    public @Nullable String listHeader(String name) {
+        return head.headers().contains(name) ? String.join(",", head.headers().getAll(name)) : null;
+    }
+
     public boolean clientHasGone() {
         return !wire.isOpen();
     }

@@ -6,10 +6,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import tideline.clock.ClockMap;
-import tideline.clock.Tag;
 import tideline.record.DiskFullException;
 import tideline.record.Edit;
-import tideline.record.Write;
 import tideline.sync.Event;
 import tideline.sync.WriteOutcome;
 import tideline.sync.host.Lane;
@@ -124,8 +122,7 @@ public final class Committer {
         }
         committing = true;
         logging = slice;
-        List<Edit> edits =
-                group.stream().flatMap(request -> request.edits().stream()).toList();
+        List<List<Edit>> edits = group.stream().map(Request::edits).toList();
         long wallMillis = context.loop().wallMillis();
         context.loop().offload(Lane.COMMIT, () -> tryCommit(edits, slice, wallMillis), attempt -> {
             committing = false;
@@ -139,7 +136,7 @@ public final class Committer {
         });
     }
 
-    private Attempt tryCommit(List<Edit> edits, List<Delivery> slice, long wallMillis) {
+    private Attempt tryCommit(List<List<Edit>> edits, List<Delivery> slice, long wallMillis) {
         Scribe.Commit commit;
         try {
             commit = scribe.commit(edits, slice, wallMillis);
@@ -153,11 +150,10 @@ public final class Committer {
     }
 
     private void announce(List<Request> group, List<Delivery> slice, Scribe.Commit commit) {
-        List<Tag> tags = commit.writes().stream().map(Write::tag).toList();
-        if (!tags.isEmpty()) {
-            confirmations.wrote(tags.getLast());
+        if (!commit.writes().isEmpty()) {
+            confirmations.wrote(commit.writes().getLast().tag());
         }
-        if (!tags.isEmpty()
+        if (!commit.writes().isEmpty()
                 || slice.stream().anyMatch(delivery -> !delivery.blocks().isEmpty())) {
             setDiskFull(false);
         }
@@ -172,11 +168,8 @@ public final class Committer {
         }
         // Waking the clients takes as long as an fsync, and the disk need not stand idle meanwhile.
         commitNext();
-        int from = 0;
-        for (Request request : group) {
-            int to = from + request.edits().size();
-            request.done().accept(new WriteOutcome.Saved(tags.subList(from, to)));
-            from = to;
+        for (int i = 0; i < group.size(); i++) {
+            group.get(i).done().accept(commit.answers().get(i));
         }
     }
 

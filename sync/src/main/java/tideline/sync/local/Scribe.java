@@ -13,6 +13,7 @@ import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.sync.WriteOutcome;
 
 /**
  * Does the work of a commit: tags local edits, fits remote blocks to the end of the log, and appends both with one
@@ -20,7 +21,7 @@ import tideline.record.block.Blocks;
  */
 final class Scribe {
     /** What was logged. The local writes are not yet applied. */
-    record Commit(List<Write> writes, List<Spans> spans, List<Delivery.Outcome> outcomes) {}
+    record Commit(List<Write> writes, List<Spans> spans, List<WriteOutcome> answers, List<Delivery.Outcome> outcomes) {}
 
     private final Context context;
 
@@ -37,8 +38,9 @@ final class Scribe {
     }
 
     /** @throws DiskFullException if nothing was logged */
-    Commit commit(List<Edit> edits, List<Delivery> deliveries, long wallMillis) {
-        List<Write> writes = prepare(edits, wallMillis);
+    Commit commit(List<List<Edit>> requests, List<Delivery> deliveries, long wallMillis) {
+        var preconditions = new Preconditions(requests);
+        List<Write> writes = requests.isEmpty() ? List.of() : prepare(preconditions, wallMillis);
         List<Block> blocks = new ArrayList<>(writes.isEmpty() ? List.of() : Blocks.encode(writes, context.lineage()));
         List<Spans> spans = blocks.stream().map(Block::spans).toList();
         spans.forEach(logged::add);
@@ -67,7 +69,7 @@ final class Scribe {
             throw e;
         }
         lastTick += writes.size();
-        return new Commit(writes, spans, outcomes);
+        return new Commit(writes, spans, preconditions.outcomes(writes), outcomes);
     }
 
     void raise(ClockMap installed) {
@@ -75,17 +77,14 @@ final class Scribe {
         forgetAllBut(List.of());
     }
 
-    private List<Write> prepare(List<Edit> edits, long wallMillis) {
-        if (edits.isEmpty()) {
-            return List.of();
-        }
+    private List<Write> prepare(Preconditions preconditions, long wallMillis) {
         if (!context.lineage().knows(clock)) {
             // Holding this clock will imply holding its parents, so they must be both logged and readable.
             ClockMap own = context.store().applied().writtenBy(context.name(), context.lineage());
             ClockMap parents = own.meet(logged);
             context.lineage().add(new Clock(clock, context.name(), parents.heads()));
         }
-        return context.store().prepare(edits, context.name(), new Tag(clock, lastTick + 1), wallMillis);
+        return context.store().prepare(preconditions::admit, context.name(), new Tag(clock, lastTick + 1), wallMillis);
     }
 
     /** The blocks without the writes that are logged already. Most are wholly new, and pass through untouched. */

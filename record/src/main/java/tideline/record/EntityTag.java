@@ -1,0 +1,60 @@
+package tideline.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import tideline.clock.Tag;
+
+/**
+ * HTTP's ETag for a record: a hash of all that a reader sees of it. The record's own tag would not do, since that
+ * stays the same when a field is removed, or when an older write arrives late.
+ */
+public final class EntityTag {
+    private static final int HASH_BYTES = 16;
+
+    private final MessageDigest hash;
+    private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
+
+    private EntityTag() {
+        try {
+            hash = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    /** In quotes, as a header carries it. Replicas that show the same record give the same. */
+    public static String of(Merged record) {
+        var entityTag = new EntityTag();
+        entityTag.add(record.tag());
+        entityTag.add(record.body().size());
+        record.body().forEach(entityTag::add);
+        for (Merged.Conflict conflict : record.conflicts()) {
+            entityTag.add(conflict.field());
+            entityTag.add(conflict.tag());
+        }
+        return '"' + HexFormat.of().formatHex(entityTag.hash.digest(), 0, HASH_BYTES) + '"';
+    }
+
+    private void add(Field field) {
+        add(field.name().getBytes(UTF_8));
+        add(field.json() == null ? new byte[0] : field.json());
+    }
+
+    private void add(Tag tag) {
+        add(tag.clock());
+        add(tag.tick());
+    }
+
+    private void add(byte[] bytes) {
+        add(bytes.length);
+        hash.update(bytes);
+    }
+
+    private void add(long value) {
+        hash.update(number.putLong(0, value).array());
+    }
+}

@@ -1,0 +1,139 @@
+package tideline.server.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.server.TestServer;
+import tideline.server.TestServer.Answer;
+
+class ConditionalWritesTest {
+    @TempDir
+    private static Path dir;
+
+    @AutoClose
+    private static TestServer depot;
+
+    @BeforeAll
+    static void start() throws Exception {
+        depot = TestServer.depot(dir, "depot-1");
+    }
+
+    @Test
+    void aStaleETagSavesNothing() throws Exception {
+        String path = "/v1/records/c/stale";
+        depot.put(path, "{\"n\":1}").expect(200);
+        String first = etag(path);
+        depot.call("PUT", path, "{\"n\":2}", "If-Match", first).expect(200);
+        String second = etag(path);
+
+        for (String method : new String[] {"PUT", "PATCH", "DELETE"}) {
+            depot.call(method, path, "{\"n\":3}", "If-Match", first).expect(412);
+        }
+        depot.call("PUT", path, "{}", "If-Match", "W/" + second).expect(412);
+        assertEquals(second, etag(path));
+        depot.call("DELETE", path, "", "If-Match", first, "If-Match", second).expect(200);
+        depot.call("PUT", path, "{}", "If-Match", second).expect(412);
+    }
+
+    @Test
+    void aStarAsksOnlyWhetherTheRecordExists() throws Exception {
+        String path = "/v1/records/c/star";
+        depot.call("PATCH", path, "{}", "If-Match", "*").expect(412);
+        depot.call("PUT", path, "{}", "If-None-Match", "*").expect(200);
+        depot.call("PUT", path, "{}", "If-None-Match", "*").expect(412);
+        depot.call("DELETE", path, "", "If-Match", "*").expect(200);
+        depot.call("PUT", path, "{}", "If-None-Match", "*").expect(200);
+    }
+
+    @Test
+    void theETagChangesWhenTheTagDoesNot() throws Exception {
+        String path = "/v1/records/c/contended";
+        String tag;
+        String before;
+        String late;
+        try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
+            late = train.put(path, "{\"a\":0}").tag();
+            tag = depot.put(path, "{\"a\":1,\"b\":2}").tag();
+            before = etag(path);
+        }
+        try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+            Answer conflicted = depot.get(path + "?timeout=60s&wait_for=" + late);
+            assertEquals(tag, conflicted.tag());
+            assertNotEquals(before, conflicted.header("ETag"));
+            assertEquals(
+                    conflicted.header("ETag"),
+                    train.get(path + "?timeout=60s&wait_for=" + tag).header("ETag"));
+        }
+    }
+
+    @Test
+    void eachLineOfABatchSeesThoseBeforeItAndOneFailureFailsThemAll() throws Exception {
+        depot.put("/v1/records/c/old", "{}").expect(200);
+        String unchanged = "\"if_match\":" + TestServer.JSON.writeValueAsString(etag("/v1/records/c/old"));
+        String absent = "\"if_none_match\":\"*\"";
+
+        Answer refusal =
+                batch(line("put", "new", absent), line("put", "old", absent)).expect(412);
+        assertTrue(refusal.text().contains("c/old"), refusal.text());
+        batch(line("put", "new", absent), line("put", "new", absent)).expect(412);
+        batch(line("patch", "old", unchanged), line("patch", "old", unchanged)).expect(412);
+        depot.get("/v1/records/c/new").expect(404);
+
+        batch(line("delete", "old", unchanged), line("put", "old", absent), line("put", "new", absent))
+                .expect(200);
+    }
+
+    @Test
+    void aConditionThatCannotBeCheckedIsNeverPassedOver() throws Exception {
+        depot.call("PUT", "/v1/records/c/odd", "{}", "If-None-Match", "\"0a\"").expect(400);
+        depot.call("PUT", "/v1/records/c/odd", "{}", "If-Match", "").expect(412);
+        depot.call("POST", "/v1/batch", line("put", "odd", "\"merge\":\"keep\""), "If-Match", "*")
+                .expect(400);
+    }
+
+    @Test
+    void clientsThatRaceToIncrementLoseNothing() throws Exception {
+        String path = "/v1/records/c/counter";
+        depot.put(path, "{\"n\":0}").expect(200);
+        Callable<Void> tenIncrements = () -> {
+            for (int done = 0; done < 10; ) {
+                Answer seen = depot.get(path);
+                String next = "{\"n\":" + (seen.json().at("/body/n").asInt() + 1) + "}";
+                done += depot.call("PUT", path, next, "If-Match", seen.header("ETag"))
+                                        .status()
+                                == 200
+                        ? 1
+                        : 0;
+            }
+            return null;
+        };
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Void> client : threads.invokeAll(Collections.nCopies(6, tenIncrements))) {
+                client.get();
+            }
+        }
+        assertEquals(60, depot.get(path).json().at("/body/n").asInt());
+    }
+
+    private static String etag(String path) throws Exception {
+        return depot.get(path).expect(200).header("ETag");
+    }
+
+    private static String line(String op, String id, String condition) {
+        return "{\"op\":\"%s\",\"collection\":\"c\",\"id\":\"%s\",\"body\":{},%s}".formatted(op, id, condition);
+    }
+
+    private static Answer batch(String... lines) throws Exception {
+        return depot.call("POST", "/v1/batch", String.join("\n", lines));
+    }
+}
