@@ -16,7 +16,7 @@ import tideline.store.rocks.Database;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
 import tideline.store.snapshot.ChunkMaker;
-import tideline.store.snapshot.ChunkTaker;
+import tideline.store.snapshot.SnapshotStager;
 import tideline.store.work.Workers;
 
 /**
@@ -120,20 +120,19 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public SnapshotReader readSnapshot(ClockMap base) {
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
         return new ChunkMaker(
-                openLastingView(), new Coverage(lineage, base), budget.pageBytes(), budget.snapshotThreads());
+                openLastingView(), new Coverage(lineage, base), fromKey, budget.pageBytes(), budget.snapshotThreads());
     }
 
     @Override
-    public SnapshotInstaller installSnapshot(ClockMap map) {
+    public SnapshotInstaller stageSnapshot() {
         Staging staging = tiers.stage();
-        return new ChunkTaker(
-                map,
+        return new SnapshotStager(
                 lineage,
                 staging,
                 budget.installThreads(),
-                stamp -> tiers.install(staging, new Applied(map, stamp)));
+                (map, stamp) -> tiers.install(staging, new Applied(map, stamp)));
     }
 
     /** Does not flush, since the log has everything. */

@@ -1,9 +1,23 @@
 package tideline.store;
 
+import java.util.List;
+import tideline.clock.ClockMap;
 import tideline.clock.MalformedException;
+import tideline.record.block.Block;
 
-/** Stages a snapshot's chunks out of sight, and then merges them in. For one thread at a time. */
+/**
+ * Stages snapshots out of sight, and then merges them in. For one thread at a time.
+ *
+ * <p>A transfer that was interrupted consists of several snapshots, each going on from the key that the one before had
+ * reached, and then of the writes that bring them all to one map. They may overlap, since merging is idempotent.
+ *
+ * <p>What it has staged is only a cache. After a restart the caller gives a new installer the same chunks again, and it
+ * skips the work on those whose files are still there.
+ */
 public interface SnapshotInstaller extends AutoCloseable {
+    /** Starts on the snapshot that has this map. The one before may be unfinished, and its whole pages are kept. */
+    void begin(ClockMap map);
+
     /**
      * Stages the next chunk, and adds any clocks that it carries to the lineage. May block.
      *
@@ -11,15 +25,22 @@ public interface SnapshotInstaller extends AutoCloseable {
      */
     void add(byte[] chunk);
 
-    /**
-     * Merges the snapshot and its map into the store, durably and at one instant. Only {@link Store#applyLocal} and
-     * reads run meanwhile, and are not held up. The store must have applied the base that the snapshot was trimmed by.
-     *
-     * @throws MalformedException if the chunks were unsound or incomplete; nothing was changed
-     */
-    void install();
+    /** Stages verified blocks. May block. */
+    void addWrites(List<Block> blocks);
 
-    /** Discards whatever is staged. */
+    /**
+     * Merges all that is staged into the store, durably and at one instant. Only {@link Store#applyLocal} and reads run
+     * meanwhile, and are not held up. The store must have applied whatever the snapshots left out.
+     *
+     * @param map the writes that the staged rows add up to, together with the store's own
+     * @throws MalformedException if the chunks were unsound or the last snapshot is unfinished; nothing was changed
+     */
+    void install(ClockMap map);
+
+    /** Closes it, and frees the space of all that it or an earlier installer has staged. */
+    void discard();
+
+    /** Leaves the staged files for the next installer. */
     @Override
     void close();
 }

@@ -8,8 +8,9 @@ public interface SnapshotReader extends AutoCloseable {
     /** The applied map at that instant. */
     ClockMap map();
 
-    /** The next chunk, compressed, checksummed and a quarter of a megabyte at most, or null after the last. May block. */
-    byte @Nullable [] nextChunk();
+    /** The next chunk, or null after the last. May block. */
+    @Nullable
+    SnapshotChunk nextChunk();
 
     @Override
     void close();

@@ -76,11 +76,20 @@ public interface Store extends AutoCloseable {
     /** Blocks until {@link #flushed} covers all that was applied before the call. From any thread. */
     void flush();
 
-    /** Starts a snapshot that leaves out whatever {@code base} covers. From any thread. */
-    SnapshotReader readSnapshot(ClockMap base);
+    /**
+     * Starts a snapshot that leaves out whatever {@code base} covers. From any thread.
+     *
+     * @param fromKey empty, or the {@link SnapshotChunk#completeBefore} that an earlier snapshot had reached, which may
+     *     have been another replica's
+     */
+    SnapshotReader readSnapshot(ClockMap base, byte[] fromKey);
 
-    /** Starts to receive the snapshot that has this map. From any thread. */
-    SnapshotInstaller installSnapshot(ClockMap map);
+    default SnapshotReader readSnapshot(ClockMap base) {
+        return readSnapshot(base, new byte[0]);
+    }
+
+    /** Starts to receive snapshots. Only one installer is open at a time. From any thread. */
+    SnapshotInstaller stageSnapshot();
 
     @Override
     void close();

@@ -72,12 +72,13 @@ class CrashTest {
     @Test
     void aSnapshotIsAllThereOrNotAtAll() throws IOException {
         State before = State.of(train.store);
-        try (SnapshotInstaller installer = train.store.installSnapshot(depot.store.applied())) {
+        try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+            installer.begin(depot.store.applied());
             for (byte[] chunk : depot.snapshot(train.store.applied())) {
                 installer.add(chunk);
                 assertEquals(before, State.of(train.store));
             }
-            crashAtEveryStepOf(installer::install, before);
+            crashAtEveryStepOf(() -> installer.install(depot.store.applied()), before);
         }
         assertEquals(21, TestReplica.export(train.store).size());
     }

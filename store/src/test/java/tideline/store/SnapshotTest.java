@@ -5,20 +5,28 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.put;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.ClockMap;
 import tideline.clock.MalformedException;
+import tideline.record.Edit;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
 
 class SnapshotTest {
     private TestReplica depot;
@@ -80,17 +88,62 @@ class SnapshotTest {
     @Test
     void writesMadeWhileASnapshotArrivesSurviveItsInstall() {
         depot.write(List.of(put("shared", "n", "1")), 0);
-        try (SnapshotInstaller installer = train.store.installSnapshot(depot.store.applied())) {
+        try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+            installer.begin(depot.store.applied());
             for (byte[] chunk : depot.snapshot(ClockMap.EMPTY)) {
                 installer.add(chunk);
                 train.write(List.of(put("shared", "own", "2")), 0);
             }
-            installer.install();
+            installer.install(depot.store.applied());
         }
         depot.receive(depot.missingFrom(train), train.lineage);
         assertEquals(2, TestReplica.export(train.store).getFirst().body().size());
         assertEquals(TestReplica.export(depot.store), TestReplica.export(train.store));
         assertEquals(depot.store.applied(), train.store.applied());
+    }
+
+    @Test
+    void snapshotsOfTwoInstantsAndTheWritesBetweenThemAddUpToTheLaterOne(@TempDir Path folder) {
+        try (TestReplica source = new TestReplica("source", folder, TestReplica.SMALL_PAGES);
+                SnapshotInstaller installer = train.store.stageSnapshot()) {
+            source.write(edits("1"), 0);
+            installer.begin(source.store.applied());
+            List<SnapshotChunk> whole = source.snapshot(ClockMap.EMPTY, new byte[0]);
+            List<SnapshotChunk> half = whole.subList(0, whole.size() / 2);
+            half.forEach(chunk -> installer.add(chunk.bytes()));
+
+            List<Write> between = source.write(edits("2").subList(10, 30), 0);
+            installer.begin(source.store.applied());
+            List<SnapshotChunk> rest =
+                    source.snapshot(ClockMap.EMPTY, half.getLast().completeBefore());
+            rest.forEach(chunk -> installer.add(chunk.bytes()));
+            installer.addWrites(Blocks.encode(between, source.lineage));
+            installer.install(source.store.applied());
+
+            assertTrue(rest.size() < whole.size());
+            assertEquals(TestReplica.export(source.store), TestReplica.export(train.store));
+        }
+    }
+
+    @Test
+    void stagedFilesOutliveARestartUntilTheyAreDiscarded() throws IOException {
+        depot.write(edits("1"), 0);
+        List<byte[]> chunks = depot.snapshot(ClockMap.EMPTY);
+        stage(chunks).close();
+        Map<Path, Object> staged = stagedFiles();
+        train.crash();
+        stage(chunks).close();
+
+        assertEquals(1, staged.size());
+        assertEquals(staged, stagedFiles());
+        train.store.stageSnapshot().discard();
+        assertEquals(Map.of(), stagedFiles());
+
+        stage(chunks).close();
+        try (SnapshotInstaller installer = stage(chunks)) {
+            installer.install(depot.store.applied());
+        }
+        assertEquals(TestReplica.export(depot.store), TestReplica.export(train.store));
     }
 
     @Test
@@ -106,13 +159,36 @@ class SnapshotTest {
         }
     }
 
+    private SnapshotInstaller stage(List<byte[]> chunks) {
+        SnapshotInstaller installer = train.store.stageSnapshot();
+        installer.begin(depot.store.applied());
+        chunks.forEach(installer::add);
+        return installer;
+    }
+
+    /** With their inodes, which would change if they were written again. */
+    private Map<Path, Object> stagedFiles() throws IOException {
+        Map<Path, Object> inodes = new HashMap<>();
+        try (Stream<Path> files = Files.list(train.folder.resolve("incoming"))) {
+            for (Path file : files.toList()) {
+                inodes.put(file, Files.getAttribute(file, "unix:ino"));
+            }
+        }
+        return inodes;
+    }
+
+    private static List<Edit> edits(String value) {
+        return IntStream.range(10, 50).mapToObj(i -> put("r" + i, "n", value)).toList();
+    }
+
     private void assertRefused(Consumer<List<byte[]>> spoil) {
         List<byte[]> chunks = new ArrayList<>(depot.snapshot(ClockMap.EMPTY));
         spoil.accept(chunks);
-        try (SnapshotInstaller installer = train.store.installSnapshot(depot.store.applied())) {
+        try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+            installer.begin(depot.store.applied());
             assertThrows(MalformedException.class, () -> {
                 chunks.forEach(installer::add);
-                installer.install();
+                installer.install(depot.store.applied());
             });
         }
         assertEquals(ClockMap.EMPTY, train.store.applied());

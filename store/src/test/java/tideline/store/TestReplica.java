@@ -111,9 +111,13 @@ final class TestReplica implements AutoCloseable {
     }
 
     List<byte[]> snapshot(ClockMap base) {
-        List<byte[]> chunks = new ArrayList<>();
-        try (SnapshotReader reader = store.readSnapshot(base)) {
-            for (byte[] chunk = reader.nextChunk(); chunk != null; chunk = reader.nextChunk()) {
+        return snapshot(base, new byte[0]).stream().map(SnapshotChunk::bytes).toList();
+    }
+
+    List<SnapshotChunk> snapshot(ClockMap base, byte[] fromKey) {
+        List<SnapshotChunk> chunks = new ArrayList<>();
+        try (SnapshotReader reader = store.readSnapshot(base, fromKey)) {
+            for (SnapshotChunk chunk = reader.nextChunk(); chunk != null; chunk = reader.nextChunk()) {
                 chunks.add(chunk);
             }
         }
@@ -122,9 +126,10 @@ final class TestReplica implements AutoCloseable {
 
     void installFrom(TestReplica source, ClockMap base) {
         List<Write> missing = missingFrom(source);
-        try (SnapshotInstaller installer = store.installSnapshot(source.store.applied())) {
+        try (SnapshotInstaller installer = store.stageSnapshot()) {
+            installer.begin(source.store.applied());
             source.snapshot(base).forEach(installer::add);
-            installer.install();
+            installer.install(source.store.applied());
         }
         log.addAll(missing);
     }

@@ -18,6 +18,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.store.RocksStore;
+import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
 import tideline.store.Store;
 
@@ -66,8 +67,8 @@ final class ResidueBench extends Benchmark {
         }
         long bytes = 0;
         try (SnapshotReader snapshot = store.readSnapshot(ClockMap.EMPTY)) {
-            for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
-                bytes += chunk.length;
+            for (SnapshotChunk chunk; (chunk = snapshot.nextChunk()) != null; ) {
+                bytes += chunk.bytes().length;
             }
         }
         return (double) bytes / RECORDS;

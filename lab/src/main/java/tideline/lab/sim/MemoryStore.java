@@ -112,15 +112,15 @@ final class MemoryStore implements Store {
     }
 
     @Override
-    public SnapshotReader readSnapshot(ClockMap base) {
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
         openSnapshots++;
-        return new MemorySnapshot.Reader(shown, base, lineage, () -> openSnapshots--);
+        return new MemorySnapshot(shown, base, fromKey, lineage, () -> openSnapshots--);
     }
 
     @Override
-    public SnapshotInstaller installSnapshot(ClockMap map) {
+    public SnapshotInstaller stageSnapshot() {
         openSnapshots++;
-        return new MemorySnapshot.Installer(map, lineage, touchDisk, this::install, () -> openSnapshots--);
+        return new MemoryInstaller(ledger, lineage, touchDisk, this::install, () -> openSnapshots--);
     }
 
     @Override
@@ -158,8 +158,8 @@ final class MemoryStore implements Store {
         shown = new Contents(records, applied, highestStamp, merged);
     }
 
-    private void install(Contents snapshot, ClockMap base) {
-        ledger.requireWithin(ledger.claimedBy(base), shown.writes(), "a snapshot left out writes that are not applied");
+    private void install(Contents snapshot, WriteSet leftOut) {
+        ledger.requireWithin(leftOut, shown.writes(), "a snapshot left out writes that are not applied");
         SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
         snapshot.records().forEach((key, state) -> records.merge(key, state, RecordState::merge));
         shown = new Contents(

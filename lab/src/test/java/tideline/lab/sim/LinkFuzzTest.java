@@ -14,6 +14,7 @@ import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.Read;
 import tideline.record.block.Block;
+import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
 
 /** Whatever a peer sends to a live replica, it costs that link and no more: no crash, no wrong answer, no stall. */
@@ -68,6 +69,7 @@ class LinkFuzzTest {
                     ((Read.Found) read).blocks().stream().map(Block::bytes).toList(),
                     Stream.generate(snapshot::nextChunk)
                             .takeWhile(Objects::nonNull)
+                            .map(SnapshotChunk::bytes)
                             .toList());
         }
     }

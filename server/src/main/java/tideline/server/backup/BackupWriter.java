@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32;
 import tideline.clock.ByteWriter;
+import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
 
 /**
@@ -27,7 +28,7 @@ public final class BackupWriter {
         var writer = new BackupWriter(out);
         out.write(MAGIC);
         writer.part(header.toBytes());
-        while (snapshot.nextChunk() instanceof byte[] chunk) {
+        while (snapshot.nextChunk() instanceof SnapshotChunk(var chunk, var _)) {
             writer.part(chunk);
         }
         writer.part(new byte[0]);

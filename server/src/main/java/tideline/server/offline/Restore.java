@@ -47,13 +47,13 @@ public final class Restore {
         }
         try (Log log = Log.open(disk, lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
                 RocksStore store = RocksStore.open(folder.store(), lineage);
-                SnapshotInstaller installer =
-                        store.installSnapshot(backup.header().map())) {
+                SnapshotInstaller installer = store.stageSnapshot()) {
+            installer.begin(backup.header().map());
             while (backup.nextChunk() instanceof byte[] chunk) {
                 installer.add(chunk);
             }
             log.saveLineage();
-            installer.install();
+            installer.install(backup.header().map());
             log.raise(backup.header().map());
         }
     }

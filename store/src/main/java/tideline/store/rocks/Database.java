@@ -13,6 +13,7 @@ import org.rocksdb.RocksDBException;
 /** Rows on disk, and a label that says which writes they add up to. The two change together or not at all. */
 public final class Database implements AutoCloseable {
     static final byte[] LABEL_KEY = {0};
+    private static final String CACHE_FOLDER = "incoming";
 
     private final Tuning tuning;
     private final RocksDB db;
@@ -39,10 +40,9 @@ public final class Database implements AutoCloseable {
         Tuning tuning = new Tuning();
         try {
             Files.createDirectories(stagingFolder);
+            Files.createDirectories(folder.resolve(CACHE_FOLDER));
             Database database = new Database(tuning, RocksDB.open(tuning.options(), folder.toString()), stagingFolder);
-            try (Stream<Path> leftovers = Files.list(stagingFolder)) {
-                leftovers.forEach(Staging::discard);
-            }
+            Staging.discardAllIn(stagingFolder);
             return database;
         } catch (RocksDBException e) {
             tuning.close();
@@ -80,7 +80,10 @@ public final class Database implements AutoCloseable {
     public Staging stage() {
         shared.retain();
         return new Staging(
-                tuning.options(), () -> stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst"), shared);
+                tuning.options(),
+                () -> stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst"),
+                stagingFolder.resolveSibling(CACHE_FOLDER),
+                shared);
     }
 
     /** Lets compaction keep up with a flush that is to come. For one thread at a time. */

@@ -3,6 +3,7 @@ package tideline.store.run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,16 @@ public record KeyRange(byte[] from, byte @Nullable [] until) {
         }
         ranges.add(new KeyRange(from, null));
         return ranges;
+    }
+
+    /** What is left of it from a key on, if anything. */
+    public Optional<KeyRange> notBelow(byte[] key) {
+        if (Arrays.compareUnsigned(key, from) <= 0) {
+            return Optional.of(this);
+        }
+        return until == null || Arrays.compareUnsigned(key, until) < 0
+                ? Optional.of(new KeyRange(key, until))
+                : Optional.empty();
     }
 
     /** Whether a row comes before the end of this range. */

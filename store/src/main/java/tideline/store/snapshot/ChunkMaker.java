@@ -14,6 +14,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.record.merge.Heads;
+import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
 import tideline.store.run.KeyRange;
 import tideline.store.snapshot.Chunk.Kind;
@@ -47,14 +48,16 @@ public final class ChunkMaker implements SnapshotReader {
     private boolean ended;
 
     /** Takes over the source. */
-    public ChunkMaker(RowSource source, Coverage base, int pageBytes, int threads) {
+    public ChunkMaker(RowSource source, Coverage base, byte[] fromKey, int pageBytes, int threads) {
         this.threads = threads;
         this.workers = new Workers("snapshot", threads);
         this.source = source;
         Heads heads = new Heads(source.applied());
         Coverage unchanging = base.copy();
         this.pagers = ThreadLocal.withInitial(() -> new Pager(new Horizon(unchanging.copy()), heads, pageBytes));
-        this.ranges = source.ranges().iterator();
+        this.ranges = source.ranges().stream()
+                .flatMap(range -> range.notBelow(fromKey).stream())
+                .iterator();
         ByteWriter start = new ByteWriter().fixedLong(source.highestStamp());
         source.applied().writeTo(start);
         ready.add(new Packed(Kind.START, start.toBytes()));
@@ -72,7 +75,7 @@ public final class ChunkMaker implements SnapshotReader {
     }
 
     @Override
-    public byte @Nullable [] nextChunk() {
+    public @Nullable SnapshotChunk nextChunk() {
         while (ranges.hasNext() && started.size() < 2 * threads) {
             KeyRange range = ranges.next();
 
@@ -87,7 +90,7 @@ public final class ChunkMaker implements SnapshotReader {
             ready.add(new Packed(Kind.END, new byte[0]));
             ended = true;
         }
-        return ready.isEmpty() ? null : nextPieceOf(ready.element()).toBytes();
+        return ready.isEmpty() ? null : nextPieceOf(ready.element());
     }
 
     @Override
@@ -96,22 +99,24 @@ public final class ChunkMaker implements SnapshotReader {
         source.close();
     }
 
-    private Chunk nextPieceOf(Packed first) {
+    private SnapshotChunk nextPieceOf(Packed first) {
         int from = takenOfFirst;
         int to = Math.min(
                 first.payload().length, from + Math.clamp(takenBytes / SHARE, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES));
         boolean isLast = to == first.payload().length;
         takenBytes += to - from;
         takenOfFirst = isLast ? 0 : to;
-        return new Chunk(
+        Chunk chunk = new Chunk(
                 isLast ? ready.remove().kind() : Kind.PART,
                 snapshot,
                 chunks++,
                 Arrays.copyOfRange(first.payload(), from, to));
+        return new SnapshotChunk(chunk.toBytes(), isLast ? first.completeBefore() : null);
     }
 
     private List<Packed> pack(KeyRange range) {
         return source.readFrom(
-                range.from(), rows -> pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows)));
+                range.from(),
+                rows -> pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows), range.until()));
     }
 }

@@ -1,12 +1,7 @@
 package tideline.store.snapshot;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
@@ -19,54 +14,38 @@ import tideline.clock.Stamps;
 import tideline.record.block.Block;
 import tideline.record.merge.Heads;
 import tideline.record.merge.PageReader;
-import tideline.store.SnapshotInstaller;
 import tideline.store.rocks.Staging;
+import tideline.store.run.Cursor;
 import tideline.store.snapshot.Chunk.Kind;
-import tideline.store.work.Workers;
 
-/** Checks chunks as they come, and has other cores turn each few megabytes of them into a staged file. */
-public final class ChunkTaker implements SnapshotInstaller {
+/** Checks one snapshot's chunks as they come, and has other cores turn each few megabytes of them into a staged file. */
+final class ChunkTaker {
     private static final int FILE_PAYLOAD_BYTES = 4 << 20;
 
     private final ClockMap map;
     private final Heads heads;
     private final Lineage lineage;
     private final Staging staging;
-    private final LongConsumer install;
-    private final int threads;
-    private final Workers workers;
-    private final Deque<Job> jobs = new ArrayDeque<>();
+    private final TableJobs jobs;
     private final List<byte[]> pages = new ArrayList<>();
     private final ByteWriter parts = new ByteWriter();
     private long pagesBytes;
     private long snapshot;
     private long chunks;
+    private long pagesTaken;
     private long highestStamp;
     private boolean started;
     private boolean ended;
-    private boolean closed;
 
-    private record Job(List<byte[]> pages, CompletableFuture<?> done) {}
-
-    /**
-     * Takes over the staging.
-     *
-     * @param install merges it into the store, given the snapshot's highest stamp
-     */
-    public ChunkTaker(ClockMap map, Lineage lineage, Staging staging, int threads, LongConsumer install) {
-        this.threads = threads;
-        this.workers = new Workers("install", threads);
+    ChunkTaker(ClockMap map, Lineage lineage, Staging staging, TableJobs jobs) {
         this.map = map;
         this.heads = new Heads(map);
         this.lineage = lineage;
         this.staging = staging;
-        this.install = install;
+        this.jobs = jobs;
     }
 
-    @Override
-    public void add(byte[] bytes) {
-        // First, so that a full disk leaves this chunk to be offered again.
-        awaitJobs(2 * threads);
+    void add(byte[] bytes) {
         Chunk chunk = Chunk.parse(bytes);
         MalformedException.unless(
                 !ended && chunk.number() == chunks && (chunks == 0 || chunk.snapshot() == snapshot),
@@ -81,20 +60,22 @@ public final class ChunkTaker implements SnapshotInstaller {
         chunks++;
     }
 
-    @Override
-    public void install() {
-        MalformedException.unless(ended, "the snapshot is incomplete");
-        awaitJobs(0);
-        install.accept(highestStamp);
+    long highestStamp() {
+        return highestStamp;
     }
 
-    @Override
-    public void close() {
-        if (!closed) {
-            closed = true;
-            workers.close();
-            staging.close();
-        }
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /** Has the pages so far written as a file. */
+    void startFile() {
+        List<byte[]> packed = List.copyOf(pages);
+        // A snapshot's id and a place in it stand for the same rows for ever.
+        String name = "%016x-%d".formatted(snapshot, pagesTaken);
+        pages.clear();
+        pagesBytes = 0;
+        jobs.start(() -> staging.writeCached(name, () -> rowsOf(packed)));
     }
 
     private void take(Kind kind, byte[] payload) {
@@ -114,6 +95,7 @@ public final class ChunkTaker implements SnapshotInstaller {
             startFile();
         }
         pages.add(page);
+        pagesTaken++;
         pagesBytes += page.length;
     }
 
@@ -131,30 +113,10 @@ public final class ChunkTaker implements SnapshotInstaller {
         ended = true;
     }
 
-    private void startFile() {
-        jobs.addLast(startJob(List.copyOf(pages)));
-        pages.clear();
-        pagesBytes = 0;
-    }
-
-    private Job startJob(List<byte[]> packed) {
+    private Cursor rowsOf(List<byte[]> packed) {
         Coverage claimed = new Coverage(lineage, map);
-        Iterator<PageReader> unpacked = packed.stream()
+        return new CheckedRows(packed.stream()
                 .map(page -> new PageReader(page, heads, claimed, highestStamp))
-                .iterator();
-        return new Job(packed, workers.run(() -> staging.write(new CheckedRows(unpacked))));
-    }
-
-    private void awaitJobs(int mayRemain) {
-        while (jobs.size() > mayRemain) {
-            Job job = jobs.removeFirst();
-            try {
-                Workers.await(job.done());
-            } catch (RuntimeException e) {
-                // Its rows must never go missing. If the disk was full it may yet succeed, and otherwise fails again.
-                jobs.addFirst(startJob(job.pages()));
-                throw e;
-            }
-        }
+                .iterator());
     }
 }

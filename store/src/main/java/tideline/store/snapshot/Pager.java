@@ -1,8 +1,10 @@
 package tideline.store.snapshot;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.Horizon;
 import tideline.record.merge.Entries;
@@ -16,7 +18,12 @@ import tideline.store.snapshot.Chunk.Kind;
  * one thread, which keeps it from one range of keys to the next.
  */
 final class Pager {
-    record Packed(Kind kind, byte[] payload) {}
+    /** @param completeBefore the key that the next page starts at or after, if there is a next page */
+    record Packed(Kind kind, byte[] payload, byte @Nullable [] completeBefore) {
+        Packed(Kind kind, byte[] payload) {
+            this(kind, payload, null);
+        }
+    }
 
     private final Horizon base;
     private final Heads heads;
@@ -32,7 +39,7 @@ final class Pager {
     }
 
     /** At least one page, if only an empty one, so that a sparse snapshot still shows progress. */
-    List<Packed> pack(Cursor rows, BooleanSupplier isWanted) {
+    List<Packed> pack(Cursor rows, BooleanSupplier isWanted, byte @Nullable [] until) {
         List<Packed> packed = new ArrayList<>();
         PageWriter page = new PageWriter(heads, text);
         Kind kind = Kind.ROWS;
@@ -40,7 +47,8 @@ final class Pager {
             findLacking(rows);
             for (int from = 0; from < lacking.size(); ) {
                 if (page.sizeBytes() >= pageBytes) {
-                    packed.add(new Packed(kind, page.pack()));
+                    byte[] key = Arrays.copyOfRange(rows.bytes(), rows.keyFrom(), rows.stateFrom());
+                    packed.add(new Packed(kind, page.pack(), key));
                     page = new PageWriter(heads, text);
                     kind = from == 0 ? Kind.ROWS : Kind.MORE_OF_A_ROW;
                 }
@@ -49,7 +57,7 @@ final class Pager {
                 from += size;
             }
         }
-        packed.add(new Packed(kind, page.pack()));
+        packed.add(new Packed(kind, page.pack(), until));
         return packed;
     }
 

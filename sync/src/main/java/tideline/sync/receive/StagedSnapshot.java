@@ -74,7 +74,7 @@ final class StagedSnapshot {
     /** The lineage goes to disk first: after a crash, the store must not hold a clock that nobody can place. */
     void install(Consumer<Outcome> then) {
         enqueue(new Step(Lane.COMMIT, _ -> context.log().saveLineage(), _ -> {}));
-        enqueue(new Step(Lane.APPLY, SnapshotInstaller::install, then));
+        enqueue(new Step(Lane.APPLY, staged -> staged.install(map), then));
     }
 
     void discard() {
@@ -106,7 +106,8 @@ final class StagedSnapshot {
     private Outcome attempt(Step step) {
         try {
             if (installer == null) {
-                installer = context.store().installSnapshot(map);
+                installer = context.store().stageSnapshot();
+                installer.begin(map);
             }
             step.work().accept(installer);
             return Outcome.DONE;
@@ -119,7 +120,7 @@ final class StagedSnapshot {
 
     private void closeInstaller() {
         if (installer != null) {
-            installer.close();
+            installer.discard();
         }
     }
 }

@@ -3,11 +3,11 @@ package tideline.sync.send;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.log.Disk;
 import tideline.record.DiskFullException;
+import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
 import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
@@ -155,8 +155,7 @@ final class Snapshot {
     private Step spool(SnapshotReader reader, long offset, boolean wanted) {
         Phase outcome = wanted ? Phase.COMPLETE : Phase.ABANDONED;
         try {
-            byte @Nullable [] chunk = wanted ? reader.nextChunk() : null;
-            if (chunk != null) {
+            if (wanted && reader.nextChunk() instanceof SnapshotChunk(var chunk, var _)) {
                 file.write(offset, chunk);
                 if (offset % SYNC_EVERY_BYTES + chunk.length >= SYNC_EVERY_BYTES) {
                     file.sync();
