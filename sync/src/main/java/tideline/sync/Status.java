@@ -43,6 +43,7 @@ public record Status(
      * @param peer its name, or its address if it has never answered
      * @param streaming false for a link between depots that is only standing by
      * @param verdict the last that the peer gave this replica
+     * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
      * @param clockSkewMillis how far the peer's wall clock is ahead of this one
      * @param downReason why the last link or attempt ended, if there is no link now
      */
@@ -59,12 +60,13 @@ public record Status(
             long peerMissingWrites,
             @Nullable Long peerEtaSeconds,
             long peerUnsentWrites,
+            @Nullable Long bytesPerSecond,
             long silentMillis,
             long clockSkewMillis,
             @Nullable String downReason) {
 
         public static Link down(String peer, @Nullable String reason) {
-            return new Link(peer, null, false, false, null, null, 0, null, null, 0, null, 0, 0, 0, reason);
+            return new Link(peer, null, false, false, null, null, 0, null, null, 0, null, 0, null, 0, 0, reason);
         }
     }
 

@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class Socket implements Connection {
     private static final int LENGTH_PREFIX_BYTES = 4;
     private static final int LONGEST_PIECE_MILLIS = 400;
     private static final int CONNECT_RETRY_MILLIS = 3000;
+    private static final int RATE_UNKNOWN_MILLIS = 1000;
 
     private sealed interface Packet {
         record Connect() implements Packet {}
@@ -37,6 +39,7 @@ final class Socket implements Connection {
     private @Nullable Listener listener;
     private boolean closed;
     private boolean moving;
+    private long firstFrameMillis = -1;
     private int queuedBytes;
     private int deliveredOfFirstFrame;
 
@@ -77,6 +80,14 @@ final class Socket implements Connection {
     @Override
     public boolean isWritable() {
         return !closed && queuedBytes < network.route(machine, remote).windowBytes();
+    }
+
+    /** The truth, after about as long as a real connection needs to estimate it. */
+    @Override
+    public OptionalLong linkBytesPerSecond() {
+        return firstFrameMillis < 0 || timeline.nowMillis() - firstFrameMillis < RATE_UNKNOWN_MILLIS
+                ? OptionalLong.empty()
+                : OptionalLong.of(1000L * network.route(remote, machine).bytesPerMilli());
     }
 
     @Override
@@ -221,6 +232,7 @@ final class Socket implements Connection {
             listener.onBytes(bytes);
         });
         if (completed != null) {
+            firstFrameMillis = firstFrameMillis < 0 ? timeline.nowMillis() : firstFrameMillis;
             timeline.mix(Arrays.hashCode(completed.bytes()));
             tell(listener -> {
                 tap().received(completed.overheard(), timeline.nowMillis());

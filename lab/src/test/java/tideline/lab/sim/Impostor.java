@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
@@ -95,6 +96,11 @@ final class Impostor implements Connection {
             greeting = message instanceof Hello hello ? hello : greeting;
             theirStream = message instanceof Request request ? request.stream() : theirStream;
         }
+    }
+
+    @Override
+    public OptionalLong linkBytesPerSecond() {
+        return OptionalLong.empty();
     }
 
     @Override

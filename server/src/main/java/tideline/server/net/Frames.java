@@ -55,6 +55,10 @@ final class Frames {
         }
     }
 
+    boolean isInsideFrame() {
+        return inBody;
+    }
+
     private void readLength(byte next) {
         MalformedException.unless(lengthBits < MAX_LENGTH_BITS, "a frame's length never ends");
         length |= (next & 0x7f) << lengthBits;

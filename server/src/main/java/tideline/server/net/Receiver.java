@@ -69,9 +69,16 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
     void install() {
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
-            public void channelRead(ChannelHandlerContext context, Object bytes) {
-                unreportedBytes += ((ByteBuf) bytes).readableBytes();
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                ByteBuf bytes = (ByteBuf) message;
+                // A read that leaves room in its buffer has taken all that the socket had.
+                boolean drained = bytes.isWritable();
+                unreportedBytes += bytes.readableBytes();
+                connection.rate().onRead(bytes.readableBytes());
                 context.fireChannelRead(bytes);
+                if (drained) {
+                    connection.rate().onDrained(System.nanoTime(), decoder.isInsideFrame());
+                }
                 report();
             }
         });
@@ -161,7 +168,10 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
         frames = new ArrayList<>();
         // One word back for many reads, so that a quiet link wakes the socket's thread no more than it must.
         boolean last = ++unseenReads == MAX_UNSEEN_READS / 2;
-        channel.config().setAutoRead(unseenReads < MAX_UNSEEN_READS);
+        if (unseenReads >= MAX_UNSEEN_READS) {
+            channel.config().setAutoRead(false);
+            connection.rate().onPaused();
+        }
         loop.execute(() -> {
             connection.received(byteCount, complete);
             if (last) {

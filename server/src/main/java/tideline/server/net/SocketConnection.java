@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class SocketConnection implements Connection {
 
     private final Executor loop;
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final RateEstimator rate = new RateEstimator();
     private final List<ByteBuf> early = new ArrayList<>();
     private @Nullable Listener listener;
     private @Nullable Channel channel;
@@ -54,6 +56,11 @@ final class SocketConnection implements Connection {
     }
 
     @Override
+    public OptionalLong linkBytesPerSecond() {
+        return rate.bytesPerSecond();
+    }
+
+    @Override
     public @Nullable String provenName() {
         return provenName;
     }
@@ -71,6 +78,11 @@ final class SocketConnection implements Connection {
     /** From any thread. */
     boolean isClosed() {
         return closed;
+    }
+
+    /** For the socket's thread to feed. */
+    RateEstimator rate() {
+        return rate;
     }
 
     void reportTo(Listener listener) {

@@ -1,5 +1,6 @@
 package tideline.sync.host;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,12 @@ public interface Connection {
 
     /** False while so much is queued that a further frame would only wait. */
     boolean isWritable();
+
+    /**
+     * How fast the link itself can bring bytes to this end. A busy sender or receiver, flow control and idleness do not
+     * lower it. Empty until large frames have been arriving for a second or two, and on a link too fast to be timed.
+     */
+    OptionalLong linkBytesPerSecond();
 
     /** The name that the peer's certificate proves, known by its first frame. Null on a link without TLS. */
     @Nullable

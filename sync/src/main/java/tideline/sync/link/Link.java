@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.MalformedException;
@@ -169,6 +170,11 @@ final class Link implements Connection.Listener, Peer {
     @Override
     public boolean isWritable() {
         return connection != null && connection.isWritable();
+    }
+
+    @Override
+    public OptionalLong linkBytesPerSecond() {
+        return Objects.requireNonNull(connection).linkBytesPerSecond();
     }
 
     @Override

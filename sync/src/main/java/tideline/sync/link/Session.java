@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
@@ -163,6 +164,7 @@ final class Session implements Inbound.Link {
         Heartbeat heartbeat = heard.heartbeat();
         long missing = inbound.missingWrites()
                 + (isDepot() && isStreaming() ? parts.sink().applier().unappliedWrites() : 0);
+        OptionalLong rate = link.linkBytesPerSecond();
         return new Status.Link(
                 link.name(),
                 link.role(),
@@ -176,6 +178,7 @@ final class Session implements Inbound.Link {
                 outbound.missingWrites(),
                 outbound.etaSeconds(),
                 heartbeat == null ? 0 : heartbeat.unsentWrites(),
+                rate.isPresent() ? rate.getAsLong() : null,
                 link.silentMillis(),
                 heard.skewMillis(),
                 null);

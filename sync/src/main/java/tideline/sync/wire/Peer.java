@@ -1,5 +1,6 @@
 package tideline.sync.wire;
 
+import java.util.OptionalLong;
 import tideline.sync.Role;
 
 /** The other end of a link, as the streams on it see it. */
@@ -20,6 +21,9 @@ public interface Peer {
     void send(Message message);
 
     boolean isWritable();
+
+    /** How fast the link can bring bytes from the peer, however busy either end is. Empty while that is not known. */
+    OptionalLong linkBytesPerSecond();
 
     /** Ends the link, as for a peer that broke the protocol. */
     void drop(String reason);
