@@ -1,0 +1,60 @@
+package tideline.server.upgrade;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tideline.server.backup.BackupReader;
+import tideline.server.offline.Restore;
+
+/** This build opens what 9e0b540 left on a disk. */
+class OldFoldersTest {
+    private static final String NOBODY = "127.0.0.1:1";
+
+    private Release release;
+
+    @BeforeEach
+    void unpack(@TempDir Path dir) throws IOException {
+        release = Release.unpack("9e0b540", dir);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"delta/depot-1", "delta/train-1", "snapshot/depot-1", "installed/train-1"})
+    void aFolderShowsWhatItDidAndNothingIsTakenForDamage(String folder) throws Exception {
+        try (var replica = release.serve(folder, NOBODY)) {
+            assertEquals(
+                    release.text(folder + ".export"), replica.get("/v1/export").text());
+            assertEquals(
+                    release.text(folder + ".digest"), replica.get("/v1/digest").text());
+            assertFalse(Files.exists(release.root().resolve(folder + "/salvage")));
+        }
+    }
+
+    @Test
+    void aTrainStillKnowsThatItHasCaughtUpAndWhichWritesNoPeerHas() throws Exception {
+        try (var train = release.serve("snapshot/train-1", NOBODY)) {
+            var status = train.get("/v1/status").json();
+            assertEquals("offline", status.get("state").asText());
+            assertEquals(100, status.get("unsent_writes").asInt());
+        }
+    }
+
+    @Test
+    void aBackupIsRestored() throws Exception {
+        try (var in = Files.newInputStream(release.root().resolve("backup"))) {
+            Restore.run(new BackupReader(in, _ -> {}), release.root().resolve("restored/depot-1"), "depot-1");
+        }
+        try (var depot = release.serve("restored/depot-1")) {
+            assertEquals(
+                    release.text("snapshot/after.export"),
+                    depot.get("/v1/export").text());
+        }
+    }
+}
