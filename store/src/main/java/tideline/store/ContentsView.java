@@ -24,8 +24,6 @@ import tideline.store.snapshot.RowSource;
 
 /** Reads the disk and the runs on the heap as one. Owns a share of the disk's edition. */
 final class ContentsView implements RowSource {
-    private static final long RANGE_BYTES = 16 << 20;
-
     private final Contents contents;
     private final Edition disk;
     private final HotRecords hot;
@@ -75,8 +73,14 @@ final class ContentsView implements RowSource {
     }
 
     @Override
-    public List<KeyRange> ranges() {
-        return KeyRange.between(disk.cuts(RANGE_BYTES));
+    public List<KeyRange> ranges(long bytes) {
+        return KeyRange.between(disk.cuts(bytes));
+    }
+
+    @Override
+    public long storedBytes(KeyRange range) {
+        return disk.bytesIn(range)
+                + contents.runs().stream().mapToLong(run -> run.bytesIn(range)).sum();
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
@@ -16,6 +17,7 @@ import tideline.store.rocks.Database;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
 import tideline.store.snapshot.ChunkMaker;
+import tideline.store.snapshot.CostEstimator;
 import tideline.store.snapshot.SnapshotStager;
 import tideline.store.work.Workers;
 
@@ -133,6 +135,14 @@ public final class RocksStore implements Store {
                 staging,
                 budget.installThreads(),
                 (map, stamp) -> tiers.install(staging, new Applied(map, stamp)));
+    }
+
+    @Override
+    public SnapshotCost estimateSnapshot(ClockMap base) {
+        try (ContentsView view = openView()) {
+            return CostEstimator.estimate(
+                    view, new Horizon(new Coverage(lineage, base)), budget.pageBytes(), budget.snapshotThreads());
+        }
     }
 
     /** Does not flush, since the log has everything. */

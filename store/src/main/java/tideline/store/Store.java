@@ -2,6 +2,7 @@ package tideline.store;
 
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
@@ -90,6 +91,19 @@ public interface Store extends AutoCloseable {
 
     /** Starts to receive snapshots. Only one installer is open at a time. From any thread. */
     SnapshotInstaller stageSnapshot();
+
+    /** What {@link #readSnapshot} would cost, from a sample. Blocks for some tenths of a second. From any thread. */
+    SnapshotCost estimateSnapshot(ClockMap base);
+
+    /**
+     * A snapshot that was made ahead of time, and so costs next to nothing to send. It has at least all that {@link
+     * #readSnapshot} would have had at its map. Quick. From any thread.
+     *
+     * @return null if nothing that is prepared reaches back to {@code base}
+     */
+    default @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+        return null;
+    }
 
     @Override
     void close();

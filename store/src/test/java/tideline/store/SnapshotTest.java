@@ -72,6 +72,27 @@ class SnapshotTest {
     }
 
     @Test
+    void aSampleTellsTheSizeOfASnapshotThatIsTrimmedOrNot() {
+        Random random = new Random(1);
+        List<ClockMap> bases = new ArrayList<>();
+        for (int third = 0; third < 3; third++) {
+            bases.add(depot.store.applied());
+            depot.write(
+                    IntStream.range(0, 400)
+                            .mapToObj(_ -> put("r" + random.nextLong(), "noise", noise(random)))
+                            .toList(),
+                    0);
+            depot.store.flush();
+        }
+        for (ClockMap base : bases.subList(0, 2)) {
+            long sizeBytes = depot.snapshot(base).stream()
+                    .mapToLong(chunk -> chunk.length)
+                    .sum();
+            assertEquals(sizeBytes, depot.store.estimateSnapshot(base).sizeBytes(), 0.15 * sizeBytes);
+        }
+    }
+
+    @Test
     void aCutLosesLittleOfEvenASmallSnapshot() {
         Random random = new Random();
         depot.write(

@@ -14,6 +14,8 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
+import tideline.store.SnapshotChunk;
+import tideline.store.SnapshotCost;
 import tideline.store.SnapshotInstaller;
 import tideline.store.SnapshotReader;
 import tideline.store.Store;
@@ -115,6 +117,17 @@ final class MemoryStore implements Store {
     public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
         openSnapshots++;
         return new MemorySnapshot(shown, base, fromKey, lineage, () -> openSnapshots--);
+    }
+
+    @Override
+    public SnapshotCost estimateSnapshot(ClockMap base) {
+        long sizeBytes = 0;
+        try (SnapshotReader reader = readSnapshot(base)) {
+            for (SnapshotChunk chunk = reader.nextChunk(); chunk != null; chunk = reader.nextChunk()) {
+                sizeBytes += chunk.bytes().length;
+            }
+        }
+        return new SnapshotCost(sizeBytes, 0);
     }
 
     @Override

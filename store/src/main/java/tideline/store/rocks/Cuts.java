@@ -4,10 +4,12 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 
 /**
@@ -17,6 +19,8 @@ import tideline.store.run.Keys;
 final class Cuts {
     /** A key is a number: its bytes, then zeros, under a leading 1 that fixes the width. */
     private static final BigInteger LOWEST = BigInteger.ONE.shiftLeft(Byte.SIZE * Keys.MAX_BYTES);
+
+    private static final BigInteger HIGHEST = LOWEST.shiftLeft(1).subtract(BigInteger.ONE);
 
     private final RocksDB db;
     private final long partBytes;
@@ -31,12 +35,19 @@ final class Cuts {
     /** In ascending order. */
     static List<byte[]> every(long partBytes, RocksDB db) {
         Cuts finder = new Cuts(db, partBytes);
-        finder.walk(LOWEST, LOWEST.shiftLeft(1).subtract(BigInteger.ONE));
+        finder.walk(LOWEST, HIGHEST);
         return finder.cuts;
     }
 
+    static long bytesIn(KeyRange range, RocksDB db) {
+        try (Slice start = new Slice(range.from());
+                Slice limit = new Slice(Objects.requireNonNullElseGet(range.until(), () -> keyOf(HIGHEST)))) {
+            return db.getApproximateSizes(List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
+    }
+
     private void walk(BigInteger from, BigInteger until) {
-        long bytes = bytesBetween(keyOf(from), keyOf(until));
+        long bytes = bytesIn(new KeyRange(keyOf(from), keyOf(until)), db);
         BigInteger middle = from.add(until).shiftRight(1);
         if (bytes > partBytes / 2 && middle.compareTo(from) > 0) {
             walk(from, middle);
@@ -47,13 +58,6 @@ final class Cuts {
         if (bytesSinceCut >= partBytes) {
             cuts.add(keyOf(until));
             bytesSinceCut = 0;
-        }
-    }
-
-    private long bytesBetween(byte[] from, byte[] until) {
-        try (Slice start = new Slice(from);
-                Slice limit = new Slice(until)) {
-            return db.getApproximateSizes(List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
         }
     }
 

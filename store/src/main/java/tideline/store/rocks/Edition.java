@@ -6,6 +6,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import tideline.store.run.KeyRange;
 
 /** The database between two ingests, shared by every thread that retains it. Its maker holds the first share. */
 public final class Edition {
@@ -53,6 +54,11 @@ public final class Edition {
     /** Ascending keys with roughly this many bytes of files between each and the next. */
     public List<byte[]> cuts(long everyBytes) {
         return Cuts.every(everyBytes, db);
+    }
+
+    /** Roughly, of the files as they are now. */
+    public long bytesIn(KeyRange range) {
+        return Cuts.bytesIn(range, db);
     }
 
     /**

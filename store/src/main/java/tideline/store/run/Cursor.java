@@ -54,6 +54,10 @@ public abstract class Cursor {
         return Keys.parse(bytes, keyFrom, stateFrom);
     }
 
+    public final byte[] keyBytes() {
+        return Arrays.copyOfRange(bytes, keyFrom, stateFrom);
+    }
+
     public final RecordState state() {
         return new RecordState(Arrays.copyOfRange(bytes, stateFrom, end));
     }

@@ -56,6 +56,11 @@ public final class Run {
         return bytes.length;
     }
 
+    public int bytesIn(KeyRange range) {
+        byte[] until = range.until();
+        return bound(2 * (until == null ? size : firstAtOrAfter(until))) - bound(2 * firstAtOrAfter(range.from()));
+    }
+
     int rowBytes() {
         return rowBytes;
     }

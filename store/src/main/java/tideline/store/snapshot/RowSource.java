@@ -11,7 +11,15 @@ public interface RowSource extends View {
     long highestStamp();
 
     /** Ranges of some megabytes each that cover every key, in order. */
-    List<KeyRange> ranges();
+    default List<KeyRange> ranges() {
+        return ranges(16 << 20);
+    }
+
+    /** Ranges that cover every key, in order, and take roughly this much of the disk each. */
+    List<KeyRange> ranges(long bytes);
+
+    /** Roughly what a range takes on disk and in memory. Reads no rows. */
+    long storedBytes(KeyRange range);
 
     /** Lends a cursor that starts at a key. Several threads may do so at once. */
     <T> T readFrom(byte[] key, Function<Cursor, T> reader);

@@ -1,0 +1,107 @@
+package tideline.store.snapshot;
+
+import java.util.List;
+import tideline.clock.ByteWriter;
+import tideline.clock.Horizon;
+import tideline.record.merge.Entries;
+import tideline.record.merge.Heads;
+import tideline.record.merge.PageWriter;
+import tideline.store.SnapshotCost;
+import tideline.store.run.Cursor;
+import tideline.store.run.KeyRange;
+import tideline.store.run.Keys;
+
+/**
+ * Estimates what a snapshot would cost by making a sample of it: the first rows of each of many equal ranges of keys.
+ * The samples share their pages, since a small page packs worse than a real one would.
+ *
+ * <p>The time is reckoned from the work counted, and not measured. Neither a busy machine nor code that is not yet
+ * compiled may change the answer, since it decides which way a catch-up goes.
+ */
+public final class CostEstimator {
+    private static final int SAMPLES = 128;
+    private static final long SAMPLE_STORED_BYTES = 160 << 10;
+
+    /** Asking how far a sample has got costs as much as reading some dozens of rows. */
+    private static final int CHECK_EVERY_BYTES = 64 << 10;
+
+    // Fitted to snapshots of several record shapes and gaps. See journal/prepared-snapshots.md.
+    private static final long NANOS_PER_ROW_READ = 500;
+    private static final long NANOS_PER_BYTE_READ = 2;
+    private static final long NANOS_PER_BYTE_PACKED = 10;
+
+    private final RowSource source;
+    private final Horizon base;
+    private final Heads heads;
+    private final int pageBytes;
+    private final ByteWriter text = new ByteWriter();
+    private final ByteWriter trimmed = new ByteWriter();
+    private final ByteWriter lacking = new ByteWriter();
+    private PageWriter page;
+    private long packedBytes;
+    private long workNanos;
+
+    private CostEstimator(RowSource source, Horizon base, int pageBytes) {
+        this.source = source;
+        this.base = base;
+        this.heads = new Heads(source.applied());
+        this.pageBytes = pageBytes;
+        this.page = new PageWriter(heads, text);
+    }
+
+    /** @param threads how many would make the snapshot */
+    public static SnapshotCost estimate(RowSource source, Horizon base, int pageBytes, int threads) {
+        return new CostEstimator(source, base, pageBytes).estimate(threads);
+    }
+
+    private SnapshotCost estimate(int threads) {
+        long storedBytes = source.storedBytes(new KeyRange(Keys.first(), null));
+        List<KeyRange> ranges = source.ranges(Math.max(storedBytes / SAMPLES, SAMPLE_STORED_BYTES));
+        long sampledBytes = 0;
+        for (KeyRange range : ranges) {
+            sampledBytes += source.readFrom(range.from(), rows -> sample(range, rows));
+        }
+        packedBytes += page.pack().length;
+        double scale = sampledBytes == 0 ? 1 : (double) storedBytes / sampledBytes;
+        return new SnapshotCost(Math.round(packedBytes * scale), Math.round(workNanos * scale / threads / 1e6));
+    }
+
+    /** Returns how many of the store's bytes the sample stands for. */
+    private long sample(KeyRange range, Cursor rows) {
+        if (!rows.next() || !range.reaches(rows)) {
+            return 0;
+        }
+        // Sizes are known only to a block. Measured from one row to another, the errors at the two ends cancel.
+        byte[] from = rows.keyBytes();
+        long uncheckedBytes = 0;
+        do {
+            if (uncheckedBytes >= CHECK_EVERY_BYTES) {
+                long storedBytes = source.storedBytes(new KeyRange(from, rows.keyBytes()));
+                if (storedBytes >= SAMPLE_STORED_BYTES) {
+                    return storedBytes;
+                }
+                uncheckedBytes = 0;
+            }
+            uncheckedBytes += rows.rowSize();
+            add(rows);
+        } while (rows.next() && range.reaches(rows));
+        return source.storedBytes(range);
+    }
+
+    private void add(Cursor row) {
+        trimmed.clear();
+        Entries.appendLacking(row.bytes(), row.stateFrom(), row.stateSize(), base, trimmed);
+        lacking.clear();
+        Entries.reduce(trimmed.buffer(), 0, trimmed.size(), lacking);
+        workNanos += NANOS_PER_ROW_READ + NANOS_PER_BYTE_READ * row.rowSize() + NANOS_PER_BYTE_PACKED * lacking.size();
+        for (int from = 0; from < lacking.size(); ) {
+            if (page.sizeBytes() >= pageBytes) {
+                packedBytes += page.pack().length;
+                page = new PageWriter(heads, text);
+            }
+            int size = Entries.firstEntries(lacking.buffer(), from, lacking.size() - from, pageBytes);
+            page.add(row.bytes(), row.keyFrom(), row.keySize(), lacking.buffer(), from, size);
+            from += size;
+        }
+    }
+}
