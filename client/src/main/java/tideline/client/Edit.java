@@ -76,4 +76,12 @@ public record Edit(
     public Edit ifAbsent() {
         return new Edit(op, collection, id, body, merge, resolves, null, "*");
     }
+
+    /**
+     * This edit as writes of at most 1 MiB each, for a record that patches have made larger: the edit itself with the
+     * first fields, and then patches with the others. Readers may see it half done unless they go in one batch.
+     */
+    public List<Edit> split() {
+        return Splitter.split(this);
+    }
 }

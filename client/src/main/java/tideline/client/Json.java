@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,11 @@ public final class Json {
 
     public <T> T as(Class<T> type) {
         return type == Json.class ? type.cast(this) : read(text, type);
+    }
+
+    /** The members of an object, in order. */
+    Map<String, Json> members() {
+        return unchecked(() -> MAPPER.readerForMapOf(Json.class).readValue(text));
     }
 
     /** The same value over several lines, for people. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,11 +26,12 @@ import tideline.client.Tideline;
         name = "import",
         description = {
             "Loads an export, or batch lines, from NDJSON of any length.",
-            "They become new writes of this replica's, saved a few thousand at a time."
+            "They become new writes of this replica's, saved a few thousand at a time.",
+            "A record over 1 MiB becomes a put and patches."
         })
 public final class ImportCommand extends DataCommand {
-    // With three bytes to a character at worst, and one line more, a batch stays under the server's 16 MiB.
-    private static final int BATCH_CHARS = 4 << 20;
+    private static final int USUAL_BATCH_BYTES = 4 << 20;
+    private static final int MAX_BATCH_BYTES = 16 << 20;
     private static final int BATCH_LINES = 5000;
 
     /** A batch line, or an export's, which has no operation and may have conflicts. */
@@ -51,7 +53,7 @@ public final class ImportCommand extends DataCommand {
     private long skip;
 
     private final List<Edit> batch = new ArrayList<>();
-    private long batchChars;
+    private long batchBytes;
     private long linesRead;
     private long linesSaved;
     private long writes;
@@ -68,7 +70,7 @@ public final class ImportCommand extends DataCommand {
                 }
                 progress.advance(line.length() + 1);
             }
-            save(replica);
+            save(replica, linesRead);
         } catch (IOException | RuntimeException e) {
             System.err.printf("tideline: the first %1$d lines are saved; --skip %1$d goes on from there%n", linesSaved);
             throw e;
@@ -94,7 +96,7 @@ public final class ImportCommand extends DataCommand {
         if (line.conflicts() != null && !line.conflicts().isEmpty()) {
             withConflicts++;
         }
-        batch.add(new Edit(
+        Edit edit = new Edit(
                 requireNonNullElse(line.op(), Edit.Op.PUT),
                 line.collection(),
                 line.id(),
@@ -102,11 +104,27 @@ public final class ImportCommand extends DataCommand {
                 requireNonNullElse(line.merge(), Edit.Merge.KEEP),
                 requireNonNullElse(line.resolves(), List.of()),
                 line.ifMatch(),
-                line.ifNoneMatch()));
-        batchChars += text.length();
-        if (batch.size() == BATCH_LINES || batchChars >= BATCH_CHARS) {
-            save(replica);
+                line.ifNoneMatch());
+        List<Edit> parts = edit.split();
+        long[] partBytes = parts.stream().mapToLong(ImportCommand::lineBytes).toArray();
+        // Before the first part, so that a record is saved at one instant if any batch can hold it.
+        if (batchBytes + LongStream.of(partBytes).sum() > USUAL_BATCH_BYTES) {
+            save(replica, linesRead - 1);
         }
+        for (int i = 0; i < parts.size(); i++) {
+            if (batchBytes + partBytes[i] > MAX_BATCH_BYTES) {
+                save(replica, linesRead - 1);
+            }
+            batch.add(parts.get(i));
+            batchBytes += partBytes[i];
+        }
+        if (batch.size() >= BATCH_LINES) {
+            save(replica, linesRead);
+        }
+    }
+
+    private static long lineBytes(Edit edit) {
+        return Json.of(edit).toString().getBytes(UTF_8).length + 1L;
     }
 
     private @Nullable Line parse(String text) {
@@ -117,12 +135,13 @@ public final class ImportCommand extends DataCommand {
         }
     }
 
-    private void save(Tideline replica) {
+    /** @param wholeLines how many lines of the input are wholly saved once this batch is */
+    private void save(Tideline replica, long wholeLines) {
         if (!batch.isEmpty()) {
             writes += replica.write(batch).tags().size();
         }
-        linesSaved = linesRead;
+        linesSaved = wholeLines;
         batch.clear();
-        batchChars = 0;
+        batchBytes = 0;
     }
 }

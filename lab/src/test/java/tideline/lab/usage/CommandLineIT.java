@@ -125,6 +125,32 @@ class CommandLineIT {
     }
 
     @Test
+    void aRecordThatPatchesHaveGrownSurvivesAnExportAndAnImport() throws Exception {
+        Records<Json> grown = client.records("grown", Json.class);
+        grown.put("G", Json.parse("{\"z\":null,\"wear\":1.10}"));
+        for (int i = 10; i < 27; i++) {
+            // Each as large as a write may be, and together more than a batch.
+            grown.patch("G", Map.of("f" + i, "é".repeat(((1 << 20) - "{'f10':''}".length()) / 2)));
+        }
+        Json before = grown.get("G").orElseThrow().body();
+        Path file = folder.resolve("grown.ndjson");
+        try (var records = client.export()) {
+            Files.write(
+                    file,
+                    records.filter(record -> record.id().equals("G"))
+                            .map(record -> Json.of(record).toString())
+                            .toList());
+        }
+        grown.put("G", Json.parse("{\"mistake\":true}"));
+
+        Outcome imported = tideline("import", file.toString());
+
+        assertEquals(0, imported.exitCode(), imported.err());
+        assertTrue(before.equals(grown.get("G").orElseThrow().body()), "the record differs");
+        grown.delete("G");
+    }
+
+    @Test
     void anIdCannotSteerTheTerminal() throws Exception {
         client.records("hostile", Json.class).patch("\033[2Jgone", Map.of());
 

@@ -1,0 +1,70 @@
+package tideline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Cuts an edit whose body is too large for one write into several, between top-level fields. */
+final class Splitter {
+    private static final int MAX_BODY_BYTES = 1 << 20;
+    private static final Json NULL = Json.parse("null");
+
+    private Splitter() {}
+
+    static List<Edit> split(Edit edit) {
+        Json body = edit.body();
+        if (body == null || sizeBytes(body) <= MAX_BODY_BYTES) {
+            return List.of(edit);
+        }
+        List<Map.Entry<String, Json>> fields = new ArrayList<>(body.members().entrySet());
+        // Only a put can set a field to null, so those go in the first part. A patch would remove them.
+        fields.sort(Comparator.comparing(field -> !field.getValue().equals(NULL)));
+
+        List<Edit> parts = new ArrayList<>();
+        for (Map<String, Json> part : withinLimit(fields)) {
+            if (parts.isEmpty()) {
+                parts.add(new Edit(
+                        edit.op(),
+                        edit.collection(),
+                        edit.id(),
+                        Json.of(part),
+                        edit.merge(),
+                        edit.resolves(),
+                        edit.ifMatch(),
+                        edit.ifNoneMatch()));
+            } else if (edit.op() == Edit.Op.PUT && part.containsValue(NULL)) {
+                throw new IllegalArgumentException(
+                        "no write can set " + edit.id() + "'s fields, over 1 MiB of which are null");
+            } else {
+                parts.add(Edit.patch(edit.collection(), edit.id(), part)
+                        .merging(edit.merge())
+                        .resolving(edit.resolves()));
+            }
+        }
+        return parts;
+    }
+
+    private static List<Map<String, Json>> withinLimit(List<Map.Entry<String, Json>> fields) {
+        List<Map<String, Json>> parts = new ArrayList<>();
+        long partBytes = MAX_BODY_BYTES;
+        for (Map.Entry<String, Json> field : fields) {
+            // With its colon, and the comma or brace that follows.
+            long fieldBytes = sizeBytes(Json.of(field.getKey())) + sizeBytes(field.getValue()) + 2;
+            if (partBytes + fieldBytes > MAX_BODY_BYTES) {
+                parts.add(new LinkedHashMap<>());
+                partBytes = "{".length();
+            }
+            parts.getLast().put(field.getKey(), field.getValue());
+            partBytes += fieldBytes;
+        }
+        return parts;
+    }
+
+    private static long sizeBytes(Json value) {
+        return value.toString().getBytes(UTF_8).length;
+    }
+}
