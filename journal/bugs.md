@@ -46,3 +46,7 @@
 | A change of block format left the data folder's version as it was, so a folder with older blocks would have been opened instead of refused | reading the runbook's rule on upgrades, before any release | the folder's version rose too |
 | A lone depot that lost its disk and came back on another `--listen` port, behind the same `--peer` address, was refused for good. New with fleets known by their depots' settings. | the independent check | A member remembers which depot answered at each of its peers' addresses. |
 | A `latest` patch that set no value hid another writer's concurrent claim that the record exists, so a delete after it took an empty record that should have survived. Our own model had the same mistake. | the independent check, on a fresh seed | Such a claim gives way only to its own clock's next, as under `keep`. |
+| `If-Match` was ignored, so two clients of one replica could overwrite each other unawares | an outside check | [conditional writes](conditional-writes.md) |
+| A record that patches had grown past 1 MiB could be exported but not imported | an outside check | The import cuts it into a put and patches. Nulls go in the put, since a patch would remove them. |
+| A restored depot that was served without peers was dialled by the others, which replayed the mistake that it was to undo | an outside check | `--isolated`. It keeps its peers and fails to reach them, because a depot with none would call its old data `current`. |
+| `Origin` was compared only with `Host`, so DNS rebinding let any web page into a replica without tokens | an outside check | `Host` must be a name that no stranger controls. Checking only requests with an `Origin` would not do: a page's reads of its own site carry none. |

@@ -2,6 +2,7 @@ package tideline.server;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.server.net.Address;
 import tideline.sync.Settings;
@@ -25,10 +26,21 @@ public record Config(
      * @param httpTls whether clients too are served with that certificate
      * @param tokens the file of clients' bearer tokens
      * @param insecure lifts the rule that what is unprotected stays on loopback
+     * @param allowedHosts further DNS names by which clients may call a replica that has no tokens
+     * @param isolated whether it neither dials nor accepts links
      */
     public record Security(
-            @Nullable Path tls, boolean httpTls, @Nullable Path tokens, boolean insecure) {
+            @Nullable Path tls,
+            boolean httpTls,
+            @Nullable Path tokens,
+            boolean insecure,
+            List<String> allowedHosts,
+            boolean isolated) {
         public static final Security LOOPBACK_ONLY = new Security(null, false, null, false);
+
+        public Security(@Nullable Path tls, boolean httpTls, @Nullable Path tokens, boolean insecure) {
+            this(tls, httpTls, tokens, insecure, List.of(), false);
+        }
 
         boolean confinesLinks() {
             return tls == null && !insecure;

@@ -2,22 +2,28 @@ package tideline.server;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.server.api.SameOriginPolicy;
 import tideline.server.api.Tokens;
 import tideline.server.certs.Credentials;
 import tideline.server.net.Address;
 
 /** Keeps strangers out: refuses a start that would leave a door open, and holds the certificates and tokens. */
 final class Guard {
+    private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+
     private final boolean httpTls;
     private final @Nullable Watched<Credentials> credentials;
     private final @Nullable Watched<Tokens> tokens;
+    private final Tokens noTokens;
 
     Guard(Config config) throws StartupException {
         requireNothingExposed(config);
@@ -28,6 +34,8 @@ final class Guard {
         credentials =
                 tls == null ? null : watch("certificates", Credentials.files(tls), () -> new Credentials(tls, name));
         tokens = tokenFile == null ? null : watch("tokens", List.of(tokenFile), () -> Tokens.read(tokenFile));
+        noTokens = Tokens.noneNeeded(
+                new SameOriginPolicy(ownNames(config), config.security().insecure()));
     }
 
     /** Null if links go without TLS. */
@@ -42,7 +50,7 @@ final class Guard {
     }
 
     Tokens tokens() {
-        return tokens == null ? Tokens.NONE_NEEDED : tokens.get();
+        return tokens == null ? noTokens : tokens.get();
     }
 
     void secureClient(Channel channel) {
@@ -57,6 +65,18 @@ final class Guard {
             tokens.refresh();
         }
         return credentials != null && credentials.refresh();
+    }
+
+    private static List<String> ownNames(Config config) {
+        List<String> names = new ArrayList<>(config.security().allowedHosts());
+        names.add(config.http().host());
+        try {
+            // Read from the kernel, since asking the resolver could hold up a start in a tunnel.
+            names.add(Files.readString(KERNEL_HOST_NAME).strip());
+        } catch (IOException _) {
+            // Not Linux. The machine's name can be given with --allow-host.
+        }
+        return names;
     }
 
     private static <T> Watched<T> watch(String what, List<Path> files, Watched.Reader<T> reader)
@@ -76,6 +96,8 @@ final class Guard {
         }
         if (security.confinesLinks()) {
             requireLoopback("--http", config.http());
+        }
+        if (security.confinesLinks() && !security.isolated()) {
             if (config.listen() != null) {
                 requireLoopback("--listen", config.listen());
             }

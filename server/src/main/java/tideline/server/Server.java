@@ -24,6 +24,7 @@ import tideline.server.api.Runs;
 import tideline.server.disk.Quarantine;
 import tideline.server.http.HttpService;
 import tideline.server.net.Address;
+import tideline.server.net.IsolatedNetwork;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.Sockets;
 import tideline.server.net.ThreadedLoop;
@@ -32,6 +33,7 @@ import tideline.sync.Replica;
 import tideline.sync.State;
 import tideline.sync.host.Host;
 import tideline.sync.host.Lane;
+import tideline.sync.host.Network;
 
 /** A running replica: its files, its loop, its links and its HTTP API, put together. */
 public final class Server implements AutoCloseable {
@@ -86,8 +88,10 @@ public final class Server implements AutoCloseable {
         folder.reserve().releaseIfNeeded();
         network = resources.add(
                 new SocketNetwork(loop, guard.credentials(), config.security().confinesLinks()));
+        boolean isolated = config.security().isolated();
+        Network links = isolated ? new IsolatedNetwork(loop) : network;
         StoredReplica stored = resources.add(StoredReplica.open(
-                config, folder, new Host(loop, network, random, event -> LOG.info("{}", event.describe()))));
+                config, folder, new Host(loop, links, random, event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
         onlyInQuarantine = stored.onlyInQuarantine();
         node = new Node(replica, loop, stored.storage());
@@ -102,7 +106,7 @@ public final class Server implements AutoCloseable {
                 BODY_BUDGET_BYTES);
         Sockets sockets = resources.add(Sockets.forClients());
         clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));
-        Address listen = config.listen();
+        Address listen = isolated ? null : config.listen();
         peerPort = listen == null ? null : bind("--listen", listen, address -> network.bind(address, replica::accept));
     }
 

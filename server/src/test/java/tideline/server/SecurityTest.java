@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -154,6 +156,45 @@ class SecurityTest {
             assertEquals(
                     200, https.send(request.build(), BodyHandlers.ofString()).statusCode());
             assertThrows(IOException.class, () -> depot.get("/v1/status"));
+        }
+    }
+
+    @Test
+    void withoutTokensOnlyNamesThatNoStrangerControlsAreServed() throws Exception {
+        var named = new Security(null, false, null, false, List.of("Depot.Rail.example"), false);
+        try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, named))) {
+            for (String host :
+                    List.of("evil.example:7400", "localhost.evil.example", "127.0.0.1.evil.example", "printer.local")) {
+                assertEquals(403, backupStatus(depot, host, ""), host);
+                assertEquals(403, backupStatus(depot, host, "Origin: http://" + host + "\r\n"), host);
+            }
+            for (String host : List.of("localhost:7400", "10.0.0.7", "[::1]:7400", "depot.rail.example.:80")) {
+                assertEquals(200, backupStatus(depot, host, "Origin: http://" + host + "\r\n"), host);
+            }
+        }
+    }
+
+    @Test
+    void anInsecureReplicaGoesByPrivateNamesTooAndOneWithTokensByAny() throws Exception {
+        Path tokens = Files.writeString(dir.resolve("tokens"), "admin the-admins-secret\n");
+        try (var open = new TestServer(
+                        TestServer.config(dir, "depot-1", Role.DEPOT, new Security(null, false, null, true)));
+                var guarded = new TestServer(
+                        TestServer.config(dir, "depot-2", Role.DEPOT, new Security(null, false, tokens, false)))) {
+            assertEquals(200, backupStatus(open, "node3:7400", ""));
+            assertEquals(200, backupStatus(open, "depot-1.rail.svc.cluster.local", ""));
+            assertEquals(403, backupStatus(open, "evil.example:7400", ""));
+            assertEquals(200, backupStatus(guarded, "any.example", "Authorization: Bearer the-admins-secret\r\n"));
+        }
+    }
+
+    /** Over a bare socket, since the JDK's client sets the host itself. */
+    private static int backupStatus(TestServer replica, String host, String headers) throws IOException {
+        try (var socket =
+                new Socket(replica.httpAddress().host(), replica.httpAddress().port())) {
+            String head = "GET /v1/backup HTTP/1.1\r\nConnection: close\r\nHost: " + host + "\r\n" + headers + "\r\n";
+            socket.getOutputStream().write(head.getBytes(US_ASCII));
+            return Integer.parseInt(new String(socket.getInputStream().readAllBytes(), US_ASCII).split(" ", 3)[1]);
         }
     }
 

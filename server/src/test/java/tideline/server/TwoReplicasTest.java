@@ -1,6 +1,8 @@
 package tideline.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,7 +19,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.server.Config.Security;
 import tideline.server.net.Address;
+import tideline.sync.Role;
 
 class TwoReplicasTest {
     private static final String NOBODY = "127.0.0.1:1";
@@ -63,6 +67,32 @@ class TwoReplicasTest {
                         .isEmpty());
                 assertEquals(
                         depot.get("/v1/digest").text(), train.get("/v1/digest").text());
+            }
+        }
+    }
+
+    @Test
+    void anIsolatedReplicaNeitherDialsNorListensAndKeepsWhatItHad() throws Exception {
+        try (var fellow = TestServer.depot(dir, "depot-2")) {
+            String saved;
+            try (var depot = new TestServer(
+                    TestServer.config(dir, "depot-1", Role.DEPOT, Security.LOOPBACK_ONLY, fellow.listenAddress()))) {
+                saved = depot.put(DEFECT + "?wait_for=peer&timeout=60s", "{}").tag();
+            }
+            fellow.get(DEFECT + "?timeout=60s&wait_for=" + saved).expect(200);
+            fellow.call("DELETE", DEFECT, "").expect(200);
+
+            var isolated = new Security(null, false, null, false, List.of(), true);
+            Config config = TestServer.config(dir, "depot-1", Role.DEPOT, isolated, fellow.listenAddress());
+            try (var copy = Server.start(config)) {
+                assertNull(copy.listenAddress());
+            }
+            try (var copy = new TestServer(config)) {
+                TestServer.eventually(
+                        "it says why it has no link",
+                        () -> copy.get("/v1/status").text().contains("--isolated"));
+                assertEquals(saved, copy.get(DEFECT).tag());
+                assertNotEquals("current", copy.get(DEFECT).header("Tideline-State"));
             }
         }
     }

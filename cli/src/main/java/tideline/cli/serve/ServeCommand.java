@@ -87,6 +87,16 @@ public final class ServeCommand implements Callable<Integer> {
     @Option(names = "--insecure", description = "Goes beyond loopback without TLS or tokens. For rigs and demos.")
     boolean insecure;
 
+    @Option(
+            names = "--allow-host",
+            split = ",",
+            paramLabel = "NAME",
+            description = "A DNS name that clients without tokens call it by; repeatable.")
+    List<String> allowedHosts = new ArrayList<>();
+
+    @Option(names = "--isolated", description = "Neither dials nor accepts links, as for reading an old backup.")
+    boolean isolated;
+
     @Option(names = "--config", paramLabel = "FILE", description = "Lines of: flag = value.")
     @Nullable
     Path configFile;
@@ -133,7 +143,7 @@ public final class ServeCommand implements Callable<Integer> {
                 address,
                 retention,
                 maxBytes,
-                new Config.Security(tls, httpTls, tokens, insecure));
+                new Config.Security(tls, httpTls, tokens, insecure, allowedHosts, isolated));
     }
 
     private Settings settings(@Nullable Address address) {

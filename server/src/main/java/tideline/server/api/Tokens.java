@@ -28,18 +28,22 @@ public final class Tokens {
         ADMIN
     }
 
-    /** Lets everybody do everything. */
-    public static final Tokens NONE_NEEDED = new Tokens(Map.of(), false);
-
     private static final Pattern LINE = Pattern.compile("(read|write|admin)\\s+([!-~]{16,512})");
     private static final String BEARER = "Bearer ";
 
     private final Map<String, Access> byHash;
-    private final boolean needsSecret;
 
-    private Tokens(Map<String, Access> byHash, boolean needsSecret) {
+    /** What stands in for tokens, on a replica that has none. */
+    private final @Nullable SameOriginPolicy withoutSecret;
+
+    private Tokens(Map<String, Access> byHash, @Nullable SameOriginPolicy withoutSecret) {
         this.byHash = byHash;
-        this.needsSecret = needsSecret;
+        this.withoutSecret = withoutSecret;
+    }
+
+    /** Lets everybody do everything, except for other sites' web pages. */
+    public static Tokens noneNeeded(SameOriginPolicy policy) {
+        return new Tokens(Map.of(), policy);
     }
 
     /** Reads lines such as {@code write SECRET}. Blank lines and those that start with '#' are skipped. */
@@ -56,21 +60,14 @@ public final class Tokens {
                         + " should be read, write or admin, and then a secret of at least 16 characters");
             }
         }
-        return new Tokens(byHash, true);
+        return new Tokens(byHash, null);
     }
 
     void admit(Request request, Access needed) {
-        if (needsSecret) {
+        if (withoutSecret == null) {
             require(needed, request.header("Authorization"));
         } else {
-            refuseOtherSites(request.header("Origin"), request.header("Host"));
-        }
-    }
-
-    /** With no secret to stop it, any web page open on this machine could post a batch. Browsers say whose it is. */
-    private static void refuseOtherSites(@Nullable String origin, @Nullable String host) {
-        if (origin != null && !origin.endsWith("://" + host)) {
-            throw new Problem(403, "Pages from other sites may not call this replica. Open its own page, at /.");
+            withoutSecret.admit(request);
         }
     }
 
