@@ -22,7 +22,9 @@ import tideline.server.api.Metrics;
 import tideline.server.api.Node;
 import tideline.server.api.Runs;
 import tideline.server.disk.Quarantine;
+import tideline.server.http.BodyBudget;
 import tideline.server.http.HttpService;
+import tideline.server.http.SpoolSpace;
 import tideline.server.net.Address;
 import tideline.server.net.IsolatedNetwork;
 import tideline.server.net.SocketNetwork;
@@ -38,11 +40,19 @@ import tideline.sync.host.Network;
 /** A running replica: its files, its loop, its links and its HTTP API, put together. */
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
-    private static final int MAX_CLIENT_CONNECTIONS = 4096;
     private static final Duration GRACE = Duration.ofSeconds(3);
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** A connection whose client has stalled holds up to about a quarter of its share here in buffers. */
+    private static final int MAX_CLIENT_CONNECTIONS = Math.clamp(HEAP_BYTES / (512 * 1024), 64, 4096);
 
     /** On its way into the log a body takes up to about twenty times its size, if all of its fields are tiny. */
-    private static final long BODY_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 64;
+    private static final long BODY_BUDGET_BYTES = HEAP_BYTES / 64;
+
+    /** For bodies, and as much again for answers. The two are apart so that no reader can hold up a write. */
+    private static final long SPOOL_MEMORY_BYTES = HEAP_BYTES / 64;
+
+    private static final long SPOOL_DISK_BYTES = 2L << 30;
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final ThreadedLoop loop = new ThreadedLoop(failure::complete);
@@ -101,9 +111,9 @@ public final class Server implements AutoCloseable {
                 stored.storage().log().extent().end());
         folder.reserve().refill();
         http = new HttpService(
-                new Api(node, runs, guard::tokens, new Metrics(this::vitals)),
+                new Api(node, runs, guard::tokens, new Metrics(this::vitals), newSpoolSpace()),
                 MAX_CLIENT_CONNECTIONS,
-                BODY_BUDGET_BYTES);
+                new BodyBudget(newSpoolSpace(), BODY_BUDGET_BYTES));
         Sockets sockets = resources.add(Sockets.forClients());
         clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));
         Address listen = isolated ? null : config.listen();
@@ -156,6 +166,10 @@ public final class Server implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private SpoolSpace newSpoolSpace() {
+        return new SpoolSpace(config.data(), SPOOL_MEMORY_BYTES, SPOOL_DISK_BYTES);
     }
 
     private void openDoors() {

@@ -35,6 +35,11 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
         return Math.clamp(backlogBytes / (20 * MIB), 1, Workers.CORES + 1);
     }
 
+    /** What a view that will be open for long may keep on the heap. There can be dozens, each with runs of its own. */
+    long lastingViewBytes() {
+        return flushBytes / 32;
+    }
+
     /** Small enough that one batch cannot take the runs to where local writes would wait. */
     long batchBytes() {
         return backlogBytes / 6;

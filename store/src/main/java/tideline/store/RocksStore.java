@@ -159,7 +159,7 @@ public final class RocksStore implements Store {
 
     /** Every open view keeps its runs on the heap, and a few of a backlog's worth each would exhaust it. */
     private ContentsView openLastingView() {
-        if (tiers.contents().heapBytes() <= budget.flushBytes()) {
+        if (tiers.contents().heapBytes() <= budget.lastingViewBytes()) {
             return openView();
         }
         try {

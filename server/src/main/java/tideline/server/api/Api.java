@@ -17,13 +17,16 @@ import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
+import tideline.server.http.SpoolSpace;
 import tideline.server.http.Target;
+import tideline.store.Store;
 import tideline.store.StoreDamagedException;
 import tideline.sync.State;
 
 /** The HTTP API: its routes, who may call each, and what every answer carries. */
 public final class Api implements Handler {
-    private static final String STATE_HEADER = "Tideline-State";
+    static final String STATE_HEADER = "Tideline-State";
+
     private static final String WAIT = "wait_for&timeout";
 
     private final Node node;
@@ -32,13 +35,15 @@ public final class Api implements Handler {
     private final Reads reads;
     private final List<Route> routes;
 
-    public Api(Node node, Runs runs, Supplier<Tokens> tokens, Metrics metrics) {
+    public Api(Node node, Runs runs, Supplier<Tokens> tokens, Metrics metrics, SpoolSpace spools) {
         this.node = node;
         this.tokens = tokens;
         this.metrics = metrics;
-        this.reads = new Reads(node);
+        Store store = node.storage().store();
+        this.reads = new Reads(node, new ReadScheduler(store::view, store::lastingView, spools));
         var writes = new Writes(node, metrics.latencies());
-        var changes = new Changes(node, runs);
+        var changes = new Changes(node, runs, spools);
+        var backups = new Backups(node);
         var reports = new Reports(node, metrics);
         routes = List.of(
                 Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
@@ -54,7 +59,7 @@ public final class Api implements Handler {
                 Route.of("GET /v1/changes?collection&from&" + WAIT, READ, afterWaiting(changes::follow)),
                 Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(_ -> reports.clocks())),
                 Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(_ -> reports.status())),
-                Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(_ -> Backups.take(node))),
+                Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(backups::take)),
                 Route.of("GET /metrics", READ, _ -> reports.prometheus()),
                 Route.of("GET /health", PUBLIC, _ -> reports.health()),
                 Route.of("GET /openapi.json", PUBLIC, _ -> Pages.openApi()),
@@ -79,10 +84,6 @@ public final class Api implements Handler {
     @Override
     public Response explain(Problem problem) {
         metrics.countAnswer(problem.status());
-        return explain(problem, node.state());
-    }
-
-    static Response explain(Problem problem, State state) {
         Response response = JsonOutput.object(problem.status(), json -> {
             json.writeStringField("type", "about:blank");
             json.writeStringField(
@@ -90,8 +91,9 @@ public final class Api implements Handler {
             json.writeNumberField("status", problem.status());
             json.writeStringField("detail", problem.detail());
         });
+        stamp(response.header("Content-Type", "application/problem+json"), node.state());
         problem.headers().forEach(response::header);
-        return stamp(response.header("Content-Type", "application/problem+json"), state);
+        return response;
     }
 
     static Response stamp(Response response, State state) {

@@ -3,6 +3,7 @@ package tideline.server.api;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 import tideline.clock.ClockMap;
 import tideline.server.backup.BackupHeader;
 import tideline.server.backup.BackupWriter;
@@ -13,9 +14,17 @@ import tideline.sync.local.Memo;
 
 /** Streams a backup of one instant, while reads and writes go on. */
 final class Backups {
-    private Backups() {}
+    private final Node node;
 
-    static Response take(Node node) throws IOException {
+    /** A backup reads far ahead of its client, on threads of its own, so there is memory for only one at a time. */
+    private final Semaphore running = new Semaphore(1, true);
+
+    Backups(Node node) {
+        this.node = node;
+    }
+
+    Response take(Call call) throws IOException {
+        call.request().acquire(running);
         String name = node.status().name();
         Storage storage = node.storage();
         byte[] memo = requireNonNullElse(storage.disk().readAll(Memo.FILE), new byte[0]);

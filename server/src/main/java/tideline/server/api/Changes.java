@@ -10,11 +10,15 @@ import tideline.clock.Coverage;
 import tideline.log.Extent;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
+import tideline.server.http.SpoolSpace;
+import tideline.server.http.SpooledOutput;
 
 /** The change feed's call, and what its subscribers share. Each has a {@link Subscription}. */
 final class Changes {
     private static final int MAX_FEEDS = 256;
-    private static final int MAX_LARGE_BLOCKS_DECODED = 8;
+
+    /** Half of the carrier threads, so that writes always find one. */
+    private static final int MAX_DECODING = 2;
 
     /**
      * A place in the feed, given out as each event's id.
@@ -49,12 +53,14 @@ final class Changes {
 
     private final Node node;
     private final Runs runs;
+    private final SpoolSpace spools;
     private final Semaphore feeds = new Semaphore(MAX_FEEDS);
-    private final Semaphore largeBlocks = new Semaphore(MAX_LARGE_BLOCKS_DECODED, true);
+    private final Semaphore decoders = new Semaphore(MAX_DECODING, true);
     private ClockMap countedAtOldest = ClockMap.EMPTY;
     private long installed;
 
-    Changes(Node node, Runs runs) {
+    Changes(Node node, Runs runs, SpoolSpace spools) {
+        this.spools = spools;
         this.node = node;
         this.runs = runs;
     }
@@ -66,8 +72,8 @@ final class Changes {
             if (!feeds.tryAcquire()) {
                 throw Problem.unavailable("This replica serves " + MAX_FEEDS + " feeds at once. Try later.");
             }
-            try {
-                new Subscription(node, this, call.request(), collection, out).follow(start);
+            try (var events = SpooledOutput.streaming(spools, call.request(), out)) {
+                new Subscription(node, this, call.request(), collection, events).follow(start);
             } finally {
                 feeds.release();
             }
@@ -79,9 +85,9 @@ final class Changes {
         return runs;
     }
 
-    /** A decoded block stays in memory for as long as its subscriber takes to read it. */
-    Semaphore largeBlocks() {
-        return largeBlocks;
+    /** A feed needs one of these to have blocks in memory. */
+    Semaphore decoders() {
+        return decoders;
     }
 
     /** The cursor at the end of this extent. */

@@ -16,6 +16,8 @@ import tideline.server.http.Response;
 
 /** JSON answers. */
 final class JsonOutput {
+    static final String JSON_TYPE = "application/json";
+
     private static final Pattern WORD_START = Pattern.compile("(?=[A-Z])");
     private static final JsonFactory JSON = new JsonFactoryBuilder()
             .rootValueSeparator("")
@@ -34,7 +36,11 @@ final class JsonOutput {
 
     /** An answer that is one object, with these members. */
     static Response object(int status, Content members) {
-        return answer(status, "application/json", json -> {
+        return Response.of(status, JSON_TYPE, out -> writeObject(out, members));
+    }
+
+    static void writeObject(OutputStream out, Content members) throws IOException {
+        write(out, json -> {
             json.writeStartObject();
             members.writeTo(json);
             json.writeEndObject();
@@ -42,14 +48,15 @@ final class JsonOutput {
         });
     }
 
-    static Response answer(int status, String contentType, Content content) {
-        return Response.of(status, contentType, out -> write(out, content));
-    }
-
     static void write(OutputStream out, Content content) throws IOException {
-        try (JsonGenerator json = JSON.createGenerator(out)) {
+        try (JsonGenerator json = generator(out)) {
             content.writeTo(json);
         }
+    }
+
+    /** Closing it passes on what it has buffered, and leaves the stream open. */
+    static JsonGenerator generator(OutputStream out) throws IOException {
+        return JSON.createGenerator(out);
     }
 
     /** A record's components as members, named in snake case. A mapping library would cost each replica megabytes. */

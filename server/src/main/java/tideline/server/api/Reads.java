@@ -1,20 +1,23 @@
 package tideline.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.record.EntityTag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.server.api.ReadScheduler.Reading;
 import tideline.server.http.Problem;
+import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.store.RecordCursor;
 import tideline.store.Store;
@@ -26,7 +29,6 @@ final class Reads {
     /** There is no index of conflicts. A page that has looked at so many records ends, and says where to go on. */
     private static final int MAX_EXAMINED_FOR_CONFLICTS = 1_000_000;
 
-    private static final int RECORDS_BETWEEN_PAUSES = 256;
     private static final int SMALL_RECORD_BYTES = 32 * 1024;
     private static final int FIELD_OVERHEAD_BYTES = 80;
 
@@ -35,11 +37,13 @@ final class Reads {
             Character.toString(Character.MAX_CODE_POINT).repeat(Key.MAX_ID_BYTES / 4);
 
     private final Node node;
+    private final ReadScheduler scheduler;
     private final Store store;
     private final Lineage lineage;
 
-    Reads(Node node) {
+    Reads(Node node, ReadScheduler scheduler) {
         this.node = node;
+        this.scheduler = scheduler;
         this.store = node.storage().store();
         this.lineage = node.storage().lineage();
     }
@@ -47,12 +51,18 @@ final class Reads {
     Response get(Call call) throws IOException {
         Key key = call.key();
         State state = awaitCondition(call);
-        Merged record = read(key, call);
-        if (record == null) {
-            return Api.explain(missing(state), state);
+        try (View view = store.view()) {
+            Merged record = view.get(key);
+            if (record == null) {
+                throw missing(state);
+            }
+            if (isSmall(record)) {
+                Response response =
+                        JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
+                return Api.stamp(response.header("ETag", EntityTag.of(record)), state);
+            }
         }
-        return Api.stamp(JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record)), state)
-                .header("ETag", EntityTag.of(record));
+        return Api.stamp(getLarge(key, state, call.request()), state);
     }
 
     Response scan(Call call) throws IOException {
@@ -73,26 +83,22 @@ final class Reads {
 
     Response export(Call call) throws IOException {
         State state = awaitCondition(call);
-        call.request().awaitTurn();
-        Response response = JsonOutput.answer(200, "application/x-ndjson", json -> {
-            try (View view = store.lastingView()) {
-                writeExport(view, json, call);
-            }
-        });
+        Response response = Response.of(
+                200, "application/x-ndjson", out -> scheduler.stream(this::writeExport, call.request(), out));
         return Api.stamp(response, state);
     }
 
     /** The SHA-256 of the export, so that anybody can check it. */
     Response digest(Call call) throws IOException {
-        return object(call, store::lastingView, (view, json) -> {
+        State state = awaitCondition(call);
+        Reading reading = asObject((view, json) -> {
             MessageDigest digest = Tokens.sha256();
-            long[] count = {0};
-            JsonOutput.write(
-                    new DigestOutputStream(OutputStream.nullOutputStream(), digest),
-                    export -> count[0] = writeExport(view, export, call));
+            long count = writeExport(view, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
             json.writeStringField("digest", HexFormat.of().formatHex(digest.digest()));
-            json.writeNumberField("records", count[0]);
+            json.writeNumberField("records", count);
         });
+        return Api.stamp(
+                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.stream(reading, call.request(), out)), state);
     }
 
     Response conflicts(Call call) throws IOException {
@@ -115,7 +121,6 @@ final class Reads {
                     found++;
                 }
                 last = record.key();
-                pauseNowAndThen(seen, call);
             }
             json.writeEndArray();
             json.writeStringField(
@@ -158,37 +163,40 @@ final class Reads {
         return node.state();
     }
 
-    private interface Reading {
+    interface Members {
         void write(View view, JsonGenerator json) throws IOException;
     }
 
-    private Response object(Call call, Reading members) throws IOException {
-        return object(call, store::view, members);
-    }
-
-    private Response object(Call call, Supplier<View> views, Reading members) throws IOException {
+    /** An answer that is one object, made from one view once the call's condition holds. */
+    Response object(Call call, Members members) throws IOException {
         State state = awaitCondition(call);
-        call.request().awaitTurn();
-        Response response = JsonOutput.object(200, json -> {
-            try (View view = views.get()) {
-                members.write(view, json);
-            }
-        });
-        return Api.stamp(response, state);
+        Reading reading = asObject(members);
+        return Api.stamp(
+                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }
 
-    /** A large record is read twice, since holding it while waiting for a turn is what turns are there to prevent. */
-    private @Nullable Merged read(Key key, Call call) throws IOException {
-        try (View view = store.view()) {
+    private static Reading asObject(Members members) {
+        return (view, out) -> JsonOutput.writeObject(out, json -> members.write(view, json));
+    }
+
+    /** The record is read again, since holding it while waiting for the scheduler would defeat the purpose. */
+    private Response getLarge(Key key, State state, Request request) throws IOException {
+        HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", JsonOutput.JSON_TYPE);
+        boolean headOnly = request.method().equals("HEAD");
+        Reading reading = (view, out) -> {
             Merged record = view.get(key);
-            if (record == null || isSmall(record)) {
-                return record;
+            if (record == null) {
+                throw missing(state);
             }
+            headers.set("ETag", EntityTag.of(record));
+            if (!headOnly) {
+                JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
+            }
+        };
+        if (headOnly) {
+            scheduler.run(reading, request, OutputStream.nullOutputStream());
         }
-        call.request().awaitTurn();
-        try (View view = store.view()) {
-            return view.get(key);
-        }
+        return new Response(200, headers, out -> scheduler.run(reading, request, out));
     }
 
     private static boolean isSmall(Merged record) {
@@ -206,21 +214,16 @@ final class Reads {
         return FIELD_OVERHEAD_BYTES + field.name().length() + (field.json() == null ? 0 : field.json().length);
     }
 
-    private long writeExport(View view, JsonGenerator json, Call call) throws IOException {
-        var writer = new RecordWriter(json, lineage);
+    private long writeExport(View view, OutputStream out) throws IOException {
         long count = 0;
-        for (RecordCursor records = view.all(null); records.nextRecord() instanceof Merged record; ) {
-            writer.writeWithCollection(record);
-            json.writeRaw('\n');
-            pauseNowAndThen(++count, call);
+        try (JsonGenerator json = JsonOutput.generator(out)) {
+            var writer = new RecordWriter(json, lineage);
+            for (RecordCursor records = view.all(null); records.nextRecord() instanceof Merged record; count++) {
+                writer.writeWithCollection(record);
+                json.writeRaw('\n');
+            }
         }
         return count;
-    }
-
-    private static void pauseNowAndThen(long recordsRead, Call call) throws IOException {
-        if (recordsRead % RECORDS_BETWEEN_PAUSES == 0) {
-            call.request().giveWay();
-        }
     }
 
     private static @Nullable Key conflictsAfter(Call call, @Nullable String collection) {
@@ -235,10 +238,12 @@ final class Reads {
         return Inputs.key(parts[0], parts[1]);
     }
 
+    /** It carries the state from before the read. */
     private static Problem missing(State state) {
-        return state == State.RESTORING
+        Problem problem = state == State.RESTORING
                 ? Problem.unavailable("This replica is restoring, so it cannot tell whether the record exists."
                         + " Ask again with wait_for=current, or ask another replica.")
                 : new Problem(404, "This replica holds no such record. Add wait_for=TAG if you expect a recent write.");
+        return problem.withHeader(Api.STATE_HEADER, state.toString());
     }
 }

@@ -2,8 +2,8 @@ package tideline.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -11,36 +11,49 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Spans;
 import tideline.log.Extent;
 import tideline.log.Read;
 import tideline.record.Write;
+import tideline.record.block.Batch;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.server.api.Changes.Cursor;
 import tideline.server.http.Request;
+import tideline.server.http.SpooledOutput;
 import tideline.sync.Storage;
 
 /**
  * One subscriber's server-sent events: the log's writes in order, each once a read here would show it. A feed pins
- * nothing. When it cannot go on without a gap it sends {@code reset}, and goes on from now.
+ * nothing: it turns a stretch of the log into text, and lets go of the blocks before it waits for its client. When it
+ * cannot go on without a gap it sends {@code reset}, and goes on from now.
  */
 final class Subscription {
     private static final int READ_BYTES = 64 * 1024;
-    private static final int LARGE_BLOCK_RAW_BYTES = 128 * 1024;
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** How far one stretch of work got. */
+    private sealed interface Step {}
+
+    private record Advanced(long position) implements Step {}
+
+    private record Unreadable(long position, Spans writes) implements Step {}
+
+    private record Lost(String reason, String why) implements Step {}
 
     private final Node node;
     private final Storage storage;
     private final Changes changes;
     private final Request request;
     private final @Nullable String collection;
-    private final OutputStream out;
+    private final SpooledOutput out;
     private final Coverage nothing;
     private Coverage readable;
     private long keptAliveAtNanos = System.nanoTime();
 
-    Subscription(Node node, Changes changes, Request request, @Nullable String collection, OutputStream out) {
+    Subscription(Node node, Changes changes, Request request, @Nullable String collection, SpooledOutput out) {
         this.node = node;
         this.storage = node.storage();
         this.changes = changes;
@@ -71,6 +84,7 @@ final class Subscription {
         return announce("ready", new Cursor(changes.runs().current(), start.position(), start.installed()), "{}");
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // virtual threads are not pre-empted, so the yield is for fairness
     private Cursor advance(Cursor cursor) throws IOException {
         Extent extent = storage.log().extent();
         if (changes.endOf(extent).installed() != cursor.installed()) {
@@ -80,53 +94,66 @@ final class Subscription {
             idle();
             return cursor;
         }
-        return switch (storage.log().read(cursor.position(), extent.end(), nothing, READ_BYTES)) {
-            case Read.Found(var blocks, long next) -> send(blocks, cursor, next);
-            case Read.Gone() -> reset("truncated", "the log no longer goes back that far");
-            case Read.Damaged _ -> reset("damaged", "that part of the log is damaged");
+        Step step = step(cursor, extent.end());
+        out.flush();
+        Thread.yield();
+        return switch (step) {
+            case Advanced(long position) -> cursor.at(position);
+            case Unreadable(long position, Spans writes) -> {
+                awaitReadable(held -> held.covers(writes));
+                yield cursor.at(position);
+            }
+            case Lost(String reason, String why) -> reset(reason, why);
         };
     }
 
-    /** The blocks end at {@code next}. The first may start before the cursor. */
-    private Cursor send(List<Block> blocks, Cursor from, long next) throws IOException {
-        long position = next - Blocks.writeCount(blocks);
-        for (Block block : blocks) {
-            awaitReadable(held -> held.covers(block.spans()));
-            if (block.rawBytes() > LARGE_BLOCK_RAW_BYTES) {
-                sendLarge(block, position, from);
-            } else {
-                send(block, position, from);
-            }
-            position += block.writeCount();
-        }
-        out.flush();
-        request.giveWay();
-        return from.at(next);
-    }
-
-    private void sendLarge(Block block, long blockStart, Cursor from) throws IOException {
-        changes.largeBlocks().acquireUninterruptibly();
+    private Step step(Cursor cursor, long end) throws IOException {
         try {
-            send(block, blockStart, from);
+            request.acquire(changes.decoders());
+            return switch (storage.log().read(cursor.position(), end, nothing, READ_BYTES)) {
+                case Read.Found(var blocks, long next) -> write(blocks, next - Blocks.writeCount(blocks), cursor);
+                case Read.Gone() -> new Lost("truncated", "the log no longer goes back that far");
+                case Read.Damaged _ -> new Lost("damaged", "that part of the log is damaged");
+            };
         } finally {
-            changes.largeBlocks().release();
+            request.release(changes.decoders());
         }
     }
 
-    private void send(Block block, long blockStart, Cursor from) throws IOException {
-        JsonOutput.write(out, json -> {
+    /** @param start the position of the first block, which may be before the cursor */
+    private Step write(List<Block> blocks, long start, Cursor from) throws IOException {
+        long startNanos = System.nanoTime();
+        long position = start;
+        for (Block block : blocks) {
+            if (!isReadable(held -> held.covers(block.spans()))) {
+                return new Unreadable(Math.max(position, from.position()), block.spans());
+            }
+            position = write(block.batch(), position, from);
+            if (out.isClientBehind() || System.nanoTime() - startNanos > SLICE_NANOS) {
+                break;
+            }
+        }
+        return new Advanced(position);
+    }
+
+    /** Returns the position reached, which is short of the batch's end only if the client is behind. */
+    private long write(Batch batch, long start, Cursor from) throws IOException {
+        int row = (int) Math.max(0, from.position() - start);
+        try (JsonGenerator json = JsonOutput.generator(out)) {
             var writer = new RecordWriter(json, storage.lineage());
-            long position = blockStart;
-            for (Write write : block.writes()) {
-                position++;
-                if (position > from.position()
-                        && (collection == null || collection.equals(write.key().collection()))) {
-                    json.writeRaw("id: " + from.at(position) + "\nevent: change\ndata: ");
+            while (row < batch.size()) {
+                Write write = batch.write(row++);
+                if (collection == null || collection.equals(write.key().collection())) {
+                    json.writeRaw("id: " + from.at(start + row) + "\nevent: change\ndata: ");
                     writer.writeChange(write);
                     json.writeRaw("\n\n");
+                    if (out.isClientBehind()) {
+                        break;
+                    }
                 }
             }
-        });
+        }
+        return start + row;
     }
 
     /** The end of the log, once it is readable: a client that reads after hearing of it then misses nothing. */
@@ -148,17 +175,22 @@ final class Subscription {
     }
 
     private void awaitReadable(Predicate<Coverage> isEnough) throws IOException {
-        while (!isEnough.test(readable)) {
-            readable = new Coverage(storage.lineage(), storage.store().applied());
-            if (!isEnough.test(readable)) {
-                keepAlive(": waiting for writes to become readable");
-                idle();
-            }
+        while (!isReadable(isEnough)) {
+            keepAlive(": waiting for writes to become readable");
+            idle();
         }
     }
 
+    private boolean isReadable(Predicate<Coverage> isEnough) {
+        if (!isEnough.test(readable)) {
+            readable = new Coverage(storage.lineage(), storage.store().applied());
+            return isEnough.test(readable);
+        }
+        return true;
+    }
+
     private void idle() throws IOException {
-        request.giveWay();
+        request.requireClient();
         LockSupport.parkNanos(POLL_NANOS);
     }
 

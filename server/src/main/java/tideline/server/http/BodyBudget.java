@@ -1,72 +1,16 @@
 package tideline.server.http;
 
-import java.io.InterruptedIOException;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
 
 /**
- * Bounds the memory that large request bodies take, from arrival until they are answered. At the bound a body waits.
+ * Bounds the memory that request bodies take. A body waits in a spool while it arrives, and counts against the heap
+ * only from when it is whole until it is answered. So a slow sender holds nothing that another write needs.
  *
- * <p>A body is charged as it arrives, not for the length it declares, so a client that promises much and sends little
- * holds nothing. Half-read bodies could then wait for each other for ever, so one at a time may overdraw.
+ * @param heap a permit to a byte. A body that is larger than the limit takes them all.
  */
-final class BodyBudget {
-    private final long limitBytes;
-    private long usedBytes;
-    private int waiting;
-    private @Nullable Share overdrawn;
-
-    BodyBudget(long limitBytes) {
-        this.limitBytes = limitBytes;
-    }
-
-    synchronized boolean isContended() {
-        return waiting > 0;
-    }
-
-    /** One request's part of the budget. */
-    final class Share implements AutoCloseable {
-        private long bytes;
-
-        void grow(int more) throws InterruptedIOException {
-            charge(this, more);
-        }
-
-        boolean isInTheWay() {
-            return bytes > 0 && isContended();
-        }
-
-        @Override
-        public void close() {
-            if (bytes > 0) {
-                refund(this);
-            }
-        }
-    }
-
-    private synchronized void charge(Share share, int bytes) throws InterruptedIOException {
-        waiting++;
-        try {
-            while (usedBytes + bytes > limitBytes && overdrawn != null && overdrawn != share) {
-                wait();
-            }
-        } catch (InterruptedException _) {
-            throw new InterruptedIOException();
-        } finally {
-            waiting--;
-        }
-        usedBytes += bytes;
-        share.bytes += bytes;
-        if (usedBytes > limitBytes) {
-            overdrawn = share;
-        }
-    }
-
-    private synchronized void refund(Share share) {
-        usedBytes -= share.bytes;
-        share.bytes = 0;
-        if (overdrawn == share) {
-            overdrawn = null;
-        }
-        notifyAll();
+public record BodyBudget(SpoolSpace arriving, Semaphore heap, int heapLimitBytes) {
+    public BodyBudget(SpoolSpace arriving, long heapLimitBytes) {
+        int limit = Math.clamp(heapLimitBytes, 1, Integer.MAX_VALUE);
+        this(arriving, new Semaphore(limit, true), limit);
     }
 }

@@ -29,15 +29,14 @@ final class Conversation implements Runnable {
 
     private final Channel channel;
     private final Wire wire;
-    private final Turn turn;
+    private final Permits permits = new Permits();
     private final Handler handler;
     private final BodyBudget budget;
     private volatile long idleSinceNanos = System.nanoTime();
 
-    Conversation(Channel channel, Handler handler, BodyBudget budget, Turn turn) {
-        this.turn = turn;
+    Conversation(Channel channel, Handler handler, BodyBudget budget) {
         this.channel = channel;
-        this.wire = new Wire(channel, turn);
+        this.wire = new Wire(channel, permits);
         this.handler = handler;
         this.budget = budget;
     }
@@ -57,7 +56,7 @@ final class Conversation implements Runnable {
         } catch (IOException | Problem e) {
             LOG.debug("dropped {}: {}", channel.remoteAddress(), e.toString());
         } finally {
-            turn.end();
+            permits.releaseAll();
             hangUp();
         }
     }
@@ -98,17 +97,17 @@ final class Conversation implements Runnable {
 
     private boolean serve(HttpRequest head) throws IOException {
         idleSinceNanos = BUSY;
-        var request = new Request(head, wire, budget, turn);
+        var request = new Request(head, wire, budget, permits);
         Response response;
         try {
             response = handler.handle(request);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             response = explain(head, e);
         } finally {
             request.releaseBody();
         }
         boolean keepOpen = answer(head, response, request.leavesConnectionUsable());
-        turn.end();
+        permits.releaseAll();
         idleSinceNanos = System.nanoTime();
         request.skipRest();
         return keepOpen;
@@ -126,7 +125,7 @@ final class Conversation implements Runnable {
             } else {
                 write(response, out);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             Response explanation = explain(head, e);
             return !out.hasStarted() && answer(head, explanation, usable);
         }
@@ -138,7 +137,7 @@ final class Conversation implements Runnable {
         out.finish();
     }
 
-    private Response explain(HttpRequest head, RuntimeException failure) {
+    private Response explain(HttpRequest head, Throwable failure) {
         if (failure instanceof Problem problem) {
             return handler.explain(problem);
         }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -19,8 +18,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
 public final class HttpService {
-    static final int MAX_LARGE_ANSWERS = 64;
-
     /** A connection that is newer than this may well have a request on its way. */
     private static final Duration MIN_IDLE = Duration.ofMillis(500);
 
@@ -29,21 +26,20 @@ public final class HttpService {
     private final Handler handler;
     private final int maxConnections;
     private final BodyBudget budget;
-    private final Semaphore largeAnswers = new Semaphore(MAX_LARGE_ANSWERS, true);
     private final Map<Channel, Conversation> conversations = new ConcurrentHashMap<>();
     private final AtomicBoolean paused = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    public HttpService(Handler handler, int maxConnections, long bodyBudgetBytes) {
+    public HttpService(Handler handler, int maxConnections, BodyBudget budget) {
         this.handler = handler;
         this.maxConnections = maxConnections;
-        this.budget = new BodyBudget(bodyBudgetBytes);
+        this.budget = budget;
     }
 
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        var conversation = new Conversation(channel, handler, budget, new Turn(largeAnswers));
+        var conversation = new Conversation(channel, handler, budget);
         conversations.put(channel, conversation);
         threads.execute(() -> {
             try {

@@ -1,5 +1,6 @@
 package tideline.server.http;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /** Why a request was not served, in words that tell the client what to do about it. */
@@ -40,6 +41,12 @@ public final class Problem extends RuntimeException {
             return "'" + input + "'";
         }
         return "'" + input.substring(0, input.offsetByCodePoints(0, MAX_QUOTED_CHARS)) + "...'";
+    }
+
+    public Problem withHeader(String name, String value) {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(name, value);
+        return new Problem(status, detail, more);
     }
 
     public int status() {

@@ -5,21 +5,24 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One request. Its body stays on the wire until the handler asks for it, so a stranger's is never held in memory. */
 public final class Request {
-    /** So much of every body is outside the budget, so that small writes never wait behind large ones. */
-    private static final int FREE_BYTES = 16 * 1024;
-
     private static final long MAX_SKIPPED_BYTES = 256L << 20;
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
-    private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(3);
+    private static final Patience USUAL = new Patience(Duration.ofMinutes(2), 1024);
+    private static final Patience WHILE_OTHERS_WAIT = new Patience(Duration.ofSeconds(3), 16 * 1024);
     private static final Duration RECHECK = Duration.ofMillis(500);
+
+    /** A sender is given up once it has fallen so far behind this rate. A steady one never is, however long it takes. */
+    private record Patience(Duration lag, long bytesPerSecond) {}
 
     private enum Progress {
         AWAITING_INVITATION,
@@ -30,16 +33,16 @@ public final class Request {
 
     private final HttpRequest head;
     private final Wire wire;
-    private final Turn turn;
-    private final BodyBudget.Share share;
+    private final Permits permits;
+    private final BodyBudget budget;
     private Progress progress;
-    private long waitedNanos;
+    private long lagNanos;
 
-    Request(HttpRequest head, Wire wire, BodyBudget budget, Turn turn) {
-        this.turn = turn;
+    Request(HttpRequest head, Wire wire, BodyBudget budget, Permits permits) {
         this.head = head;
         this.wire = wire;
-        this.share = budget.new Share();
+        this.budget = budget;
+        this.permits = permits;
         this.progress = HttpUtil.is100ContinueExpected(head) ? Progress.AWAITING_INVITATION : Progress.COMING;
     }
 
@@ -64,19 +67,26 @@ public final class Request {
         return !wire.isOpen();
     }
 
-    /** For long work to call now and then: virtual threads are not pre-empted, and the client may have given up. */
-    @SuppressWarnings("ThreadPriorityCheck") // the yield is for fairness, not for correctness
-    public void giveWay() throws IOException {
+    /** For long work to call now and then, since the client may have given up. */
+    public void requireClient() throws IOException {
         if (clientHasGone()) {
             throw new IOException("the client has gone");
         }
-        Thread.yield();
     }
 
-    /** Waits until there is room for an answer that may hold much memory. It has that room until it is sent. */
-    public void awaitTurn() throws IOException {
-        turn.take();
-        giveWay();
+    /** Waits for a permit, and keeps it until it is released or the answer is sent. */
+    public void acquire(Semaphore pool) throws IOException {
+        permits.acquire(pool, 1);
+        requireClient();
+    }
+
+    /** Gives back the permit from this pool, if it holds one. */
+    public void release(Semaphore pool) {
+        permits.release(pool);
+    }
+
+    boolean canSendAtOnce() {
+        return wire.isWritable();
     }
 
     /** Reads the whole body, waiting for memory if need be. A body over the limit is refused with this advice. */
@@ -89,18 +99,35 @@ public final class Request {
             wire.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
             progress = Progress.COMING;
         }
-        var body = new ByteArrayOutputStream((int) Math.min(declared, FREE_BYTES));
-        while (progress == Progress.COMING) {
-            byte[] more = next();
-            if (body.size() + more.length > maxBytes) {
-                throw Problem.tooLarge(advice);
+        try (var spool = new Spool(budget.arriving())) {
+            byte[] unspooled = {};
+            int size = 0;
+            while (progress == Progress.COMING && unspooled.length == 0) {
+                byte[] piece = next(maxBytes - size, advice);
+                size += piece.length;
+                unspooled = spool.offer(piece) ? unspooled : piece;
             }
-            if (body.size() + more.length > FREE_BYTES && more.length > 0) {
-                share.grow(more.length);
+
+            // If the spool had no room, the rest comes straight to the heap, which must be charged for the worst.
+            int mostBytes = progress == Progress.COMPLETE ? size : declared > 0 ? (int) declared : maxBytes;
+            if (mostBytes > Spool.FREE_BYTES) {
+                permits.acquire(budget.heap(), Math.min(mostBytes, budget.heapLimitBytes()));
             }
-            body.writeBytes(more);
+            ByteBuffer body = ByteBuffer.allocate(mostBytes);
+            while (spool.poll() instanceof byte[] piece) {
+                body.put(piece);
+            }
+            body.put(unspooled);
+            while (progress == Progress.COMING) {
+                body.put(next(body.remaining(), advice));
+            }
+            return body.hasRemaining() ? Arrays.copyOf(body.array(), body.position()) : body.array();
         }
-        return body.toByteArray();
+    }
+
+    /** Gives the body's memory back to the budget. */
+    public void releaseBody() {
+        permits.release(budget.heap());
     }
 
     /** Whether another request can follow this one on the connection. */
@@ -122,11 +149,22 @@ public final class Request {
         }
     }
 
+    private byte[] next(int maxBytes, String advice) throws IOException {
+        byte[] piece = next();
+        if (piece.length > maxBytes) {
+            throw Problem.tooLarge(advice);
+        }
+        return piece;
+    }
+
     private byte[] next() throws IOException {
         progress = Progress.BROKEN;
         return switch (nextPart()) {
             case Wire.Content content -> {
                 progress = content.last() ? Progress.COMPLETE : Progress.COMING;
+                long earnedNanos = TimeUnit.SECONDS.toNanos(content.bytes().length)
+                        / patience().bytesPerSecond();
+                lagNanos = Math.max(0, lagNanos - earnedNanos);
                 yield content.bytes();
             }
             case Wire.Malformed _, Wire.Head _ -> throw Problem.badRequest("The body's chunked encoding is broken.");
@@ -135,10 +173,10 @@ public final class Request {
     }
 
     private Wire.Part nextPart() throws IOException {
-        while (waitedNanos < (share.isInTheWay() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE).toNanos()) {
+        while (lagNanos < patience().lag().toNanos()) {
             long start = System.nanoTime();
             Wire.Part part = wire.take(RECHECK);
-            waitedNanos += System.nanoTime() - start;
+            lagNanos += System.nanoTime() - start;
             if (part != null) {
                 return part;
             }
@@ -146,8 +184,7 @@ public final class Request {
         throw new Problem(408, "The body came too slowly, and nothing was saved. Send it again, or in smaller parts.");
     }
 
-    /** Gives the body's memory back to the budget. */
-    public void releaseBody() {
-        share.close();
+    private Patience patience() {
+        return permits.areWanted() ? WHILE_OTHERS_WAIT : USUAL;
     }
 }

@@ -16,7 +16,7 @@ import java.io.OutputStream;
 
 /** Sends one response: a short one whole and with its length, a long or flushed one in chunks. */
 final class ResponseStream extends OutputStream {
-    private static final int CHUNK_BYTES = 32 * 1024;
+    private static final int CHUNK_BYTES = Spool.PIECE_BYTES;
 
     private final Wire wire;
     private final Response response;
@@ -42,9 +42,13 @@ final class ResponseStream extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-        pending.writeBytes(bytes, offset, length);
-        if (pending.readableBytes() >= CHUNK_BYTES) {
-            flush();
+        for (int at = offset; at < offset + length; ) {
+            int taken = Math.min(offset + length - at, CHUNK_BYTES - pending.readableBytes());
+            pending.writeBytes(bytes, at, taken);
+            at += taken;
+            if (pending.readableBytes() == CHUNK_BYTES) {
+                flush();
+            }
         }
     }
 

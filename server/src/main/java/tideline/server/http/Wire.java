@@ -2,6 +2,7 @@ package tideline.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -42,7 +43,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
     record End() implements Part {}
 
     private static final int MAX_LINE_BYTES = 16 * 1024;
-    private static final int MAX_CHUNK_BYTES = 64 * 1024;
+    private static final int MAX_CHUNK_BYTES = Spool.PIECE_BYTES;
     private static final int MAX_QUEUED_PARTS = 4;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(3);
@@ -51,16 +52,19 @@ final class Wire extends ChannelInboundHandlerAdapter {
     private static final Optional<Part> END = Optional.of(new End());
 
     private final Channel channel;
-    private final Turn turn;
+    private final Permits permits;
     private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
+    private ChannelFuture sent;
     private volatile long deadlineNanos;
     private volatile boolean midRequest;
     private volatile boolean inputEnded;
     private volatile long inputEndedAtNanos;
 
-    Wire(Channel channel, Turn turn) {
-        this.turn = turn;
+    Wire(Channel channel, Permits permits) {
         this.channel = channel;
+        this.permits = permits;
+        this.sent = channel.newSucceededFuture();
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, MAX_CHUNK_BYTES));
         channel.pipeline().addLast(new Decoder(), new HttpResponseEncoder(), this);
         var alarm = channel.eventLoop()
                 .scheduleWithFixedDelay(this::wakeIfOverdue, ALARM_MILLIS, ALARM_MILLIS, TimeUnit.MILLISECONDS);
@@ -104,11 +108,15 @@ final class Wire extends ChannelInboundHandlerAdapter {
         return channel.isActive() && !(inputEnded && System.nanoTime() - inputEndedAtNanos > HALF_OPEN.toNanos());
     }
 
+    /** Whether the next {@link #send} will return without waiting. */
+    boolean isWritable() {
+        return channel.isWritable();
+    }
+
     void send(Object message) throws IOException {
-        ChannelFuture sent = channel.writeAndFlush(message);
         long start = System.nanoTime();
         while (!channel.isWritable() && !sent.awaitUninterruptibly(ALARM_MILLIS)) {
-            Duration patience = turn.isInTheWay() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
+            Duration patience = permits.areWanted() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
             if (System.nanoTime() - start > patience.toNanos()) {
                 throw new IOException("the client has stopped reading");
             }
@@ -116,6 +124,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
         if (sent.cause() != null) {
             throw new IOException("the client has gone", sent.cause());
         }
+        sent = channel.writeAndFlush(message);
     }
 
     @Override

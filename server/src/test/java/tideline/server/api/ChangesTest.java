@@ -10,8 +10,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,27 @@ class ChangesTest {
     }
 
     @Test
+    void subscribersThatStopReadingHoldUpNoOtherAndMissNothing() throws Exception {
+        String line = "{\"op\":\"put\",\"collection\":\"c\",\"id\":\"1\",\"body\":{\"a\":\"%s\"}}\n"
+                .formatted("x".repeat(100_000));
+        List<Subscriber> stalled = new ArrayList<>();
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            depot.call("POST", "/v1/batch", line.repeat(120)).expect(200);
+            for (int i = 0; i < 10; i++) {
+                stalled.add(new Subscriber(depot, "?from=oldest", ""));
+                stalled.getLast().next();
+                stalled.getLast().next();
+            }
+            try (var healthy = new Subscriber(depot, "?from=oldest", "")) {
+                healthy.next();
+                healthy.expectTicks(1, 120);
+            }
+            stalled.getFirst().expectTicks(2, 120);
+            stalled.forEach(Subscriber::close);
+        }
+    }
+
+    @Test
     void aRestoredDiskHonoursOnlyThePositionsThatItStillHad() throws Exception {
         Path file = dir.resolve("runs");
         Runs.begin(file, 1, 0);
@@ -151,6 +174,12 @@ class ChangesTest {
                 fields.put(field[0], field[field.length - 1]);
             }
             return new Event(fields.get("event"), fields.get("id"), TestServer.JSON.readTree(fields.get("data")));
+        }
+
+        void expectTicks(int first, int last) throws Exception {
+            for (int tick = first; tick <= last; tick++) {
+                assertTrue(next().data().get("tag").asText().endsWith(":" + tick));
+            }
         }
 
         String nextReset() throws Exception {

@@ -9,7 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
-import java.util.concurrent.Semaphore;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,7 +29,7 @@ class HttpFuzzTest {
     void anyBytesAreAnsweredOrRefusedAndNeverOurFault(byte[] bytes) {
         var channel = new EmbeddedChannel();
         var conversation =
-                new Conversation(channel, new Parsing(), new BodyBudget(1 << 20), new Turn(new Semaphore(1)));
+                new Conversation(channel, new Parsing(), new BodyBudget(new SpoolSpace(Path.of(""), 0, 0), 1 << 20));
         channel.writeInbound(Unpooled.wrappedBuffer(bytes == null ? new byte[0] : bytes));
         channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
 

@@ -11,16 +11,19 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import tideline.server.TestServer;
 import tideline.server.net.Sockets;
 
@@ -28,9 +31,13 @@ import tideline.server.net.Sockets;
 class HttpServiceTest implements Handler {
     private static final int MAX_CONNECTIONS = 8;
     private static final int BUDGET_BYTES = 100_000;
+    private static final int MAX_LARGE_ANSWERS = 4;
+    private static final SpoolSpace NO_ROOM = new SpoolSpace(Path.of(""), 0, 0);
 
     private final Sockets sockets = Sockets.forClients();
-    private final HttpService service = new HttpService(this, MAX_CONNECTIONS, BUDGET_BYTES);
+    private final BodyBudget budget = new BodyBudget(NO_ROOM, BUDGET_BYTES);
+    private final HttpService service = new HttpService(this, MAX_CONNECTIONS, budget);
+    private final Semaphore largeAnswers = new Semaphore(MAX_LARGE_ANSWERS, true);
     private final AtomicLong streamed = new AtomicLong();
     private final AtomicLong sending = new AtomicLong();
     private final AtomicLong mostSending = new AtomicLong();
@@ -45,6 +52,9 @@ class HttpServiceTest implements Handler {
             out.write(("<" + path + " " + length + ">").getBytes(ISO_8859_1));
             if (path.equals("endless")) {
                 streamEndlessly(request, out);
+            }
+            if (path.equals("overflowing")) {
+                throw new StackOverflowError();
             }
             if (path.equals("failing")) {
                 out.flush();
@@ -124,6 +134,38 @@ class HttpServiceTest implements Handler {
     }
 
     @Test
+    void aSteadySenderIsWaitedForHoweverLongOthersWait() throws Exception {
+        Socket steady = send(put("steady", 1_000_000, 200_000));
+        eventually("it holds the budget", () -> budget.heap().availablePermits() == 0);
+        Socket waiting = send(put("waiting", 50_000, 50_000));
+        for (int i = 0; i < 8; i++) {
+            Thread.sleep(450);
+            steady.getOutputStream().write(new byte[100_000]);
+        }
+        assertTrue(finish(steady).endsWith("<steady 1000000>"));
+        assertTrue(finish(waiting).endsWith("<waiting 50000>"));
+    }
+
+    @Test
+    void aBodyThatIsStillArrivingHoldsUpNoOther(@TempDir Path folder) throws Exception {
+        var spooling = new BodyBudget(new SpoolSpace(folder, 50_000, 1 << 30), BUDGET_BYTES);
+        port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, MAX_CONNECTIONS, spooling)::serve);
+        port.config().setAutoRead(true);
+        Socket slow = send(put("slow", 1_000_000, 900_000));
+        for (int i = 0; i < 5; i++) {
+            assertTrue(finish(send(put("quick", 500_000, 500_000))).endsWith("<quick 500000>"));
+        }
+        slow.getOutputStream().write(new byte[100_000]);
+        assertTrue(finish(slow).endsWith("<slow 1000000>"));
+    }
+
+    @Test
+    void aFaultInOneRequestFailsThatRequestAlone() throws Exception {
+        String answers = finish(send(put("overflowing", 0, 0) + put("next", 0, 0)));
+        assertTrue(answers.matches("(?s)HTTP/1.1 500.*<next 0>"), answers);
+    }
+
+    @Test
     void socketsHeldOpenLockNobodyOut() throws Exception {
         for (int i = 0; i < 5 * MAX_CONNECTIONS; i++) {
             send("GET /never-finished");
@@ -164,19 +206,17 @@ class HttpServiceTest implements Handler {
 
     @Test
     void stalledReadersOfLargeAnswersAreFewAndGiveWayToOthers() throws Exception {
-        port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, 1_000, BUDGET_BYTES)::serve);
-        port.config().setAutoRead(true);
-        for (int i = 0; i < HttpService.MAX_LARGE_ANSWERS + 8; i++) {
+        for (int i = 0; i < 2 * MAX_LARGE_ANSWERS; i++) {
             send(put("endless", 0, 0));
         }
         for (Socket client : clients) {
             assertEquals('H', client.getInputStream().read());
         }
-        assertTrue(mostSending.get() <= HttpService.MAX_LARGE_ANSWERS, mostSending + " were sending at once");
+        assertTrue(mostSending.get() <= MAX_LARGE_ANSWERS, mostSending + " were sending at once");
     }
 
     private void streamEndlessly(Request request, OutputStream out) throws IOException {
-        request.awaitTurn();
+        request.acquire(largeAnswers);
         mostSending.accumulateAndGet(sending.incrementAndGet(), Math::max);
         try {
             while (true) {

@@ -1,0 +1,171 @@
+package tideline.server.api;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import tideline.server.http.Request;
+import tideline.server.http.SpoolSpace;
+import tideline.server.http.SpooledOutput;
+import tideline.store.View;
+
+/**
+ * Runs the reads that may be large or long, so that however many there are and however slow their clients, they take
+ * bounded memory and hold up no write.
+ *
+ * <p>An ordinary view keeps the store's newest writes on the heap, so it must not stay open for a client. A read is
+ * therefore first tried <em>buffered</em>: its whole answer goes into a spool at the store's speed, and the view is
+ * closed before any is sent. One that proves too long starts again <em>streamed</em>, from a view that holds only
+ * disk. It then works in slices, and between them holds neither a permit nor a cursor.
+ *
+ * <p>Both run on platform threads, which the kernel pre-empts. Writes share a few carrier threads, which it does not.
+ */
+final class ReadScheduler {
+    private static final int MAX_STREAMED = 64;
+    private static final long MAX_BUFFERED_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_BUFFERED_BYTES = 64 << 20;
+    private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long HEAP_BYTES_PER_READER = 640 << 20;
+
+    /** Makes an answer from one instant of the store. It may be abandoned part-way, and run again. */
+    interface Reading {
+        void write(View view, OutputStream out) throws IOException;
+    }
+
+    private final Supplier<View> views;
+    private final Supplier<View> lastingViews;
+    private final SpoolSpace spools;
+    private final Semaphore buffering;
+    private final Semaphore slices;
+    private final Semaphore streams = new Semaphore(MAX_STREAMED, true);
+    private final Executor threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("read-", 1).factory());
+
+    ReadScheduler(Supplier<View> views, Supplier<View> lastingViews, SpoolSpace spools) {
+        Runtime runtime = Runtime.getRuntime();
+        int readers = Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_READER, 1, runtime.availableProcessors());
+        this.views = views;
+        this.lastingViews = lastingViews;
+        this.spools = spools;
+        this.buffering = new Semaphore(readers, true);
+        this.slices = new Semaphore(Math.ceilDiv(readers, 2), true);
+    }
+
+    /** For a read that is usually short. */
+    void run(Reading reading, Request request, OutputStream client) throws IOException {
+        if (!tryBuffered(reading, request, client)) {
+            stream(reading, request, client);
+        }
+    }
+
+    /** For a read that is usually long. */
+    void stream(Reading reading, Request request, OutputStream client) throws IOException {
+        try (var out = SpooledOutput.streaming(spools, request, client)) {
+            request.acquire(streams);
+            onPlatformThread(() -> {
+                try (View view = new PacedView(lastingViews.get(), new Slicing(request, out))) {
+                    request.acquire(slices);
+                    reading.write(view, out);
+                } finally {
+                    request.release(slices);
+                }
+            });
+            out.drain();
+        } finally {
+            request.release(streams);
+        }
+    }
+
+    private boolean tryBuffered(Reading reading, Request request, OutputStream client) throws IOException {
+        try (var out = SpooledOutput.withheld(spools, request, client)) {
+            try {
+                request.acquire(buffering);
+                onPlatformThread(() -> {
+                    try (View view = new PacedView(views.get(), new Limit(out, System.nanoTime()))) {
+                        reading.write(view, out);
+                    }
+                });
+            } finally {
+                request.release(buffering);
+            }
+            out.drain();
+            return true;
+        } catch (SpooledOutput.OverflowException _) {
+            return false;
+        }
+    }
+
+    private interface Work {
+        void run() throws IOException;
+    }
+
+    private void onPlatformThread(Work work) throws IOException {
+        var done = new CompletableFuture<Void>();
+        threads.execute(() -> {
+            try {
+                work.run();
+                done.complete(null);
+            } catch (IOException | RuntimeException | Error failure) {
+                done.completeExceptionally(failure);
+            }
+        });
+        try {
+            done.join();
+        } catch (CompletionException e) {
+            switch (e.getCause()) {
+                case PacedView.Interruption interruption -> throw interruption.reason();
+                case IOException failure -> throw failure;
+                case RuntimeException failure -> throw failure;
+                case null, default -> throw e;
+            }
+        }
+    }
+
+    /** A buffered read cannot pause, so it is abandoned instead. */
+    private record Limit(SpooledOutput out, long startNanos) implements PacedView.Pace {
+        @Override
+        public boolean isPauseDue() {
+            return out.spooledBytes() > MAX_BUFFERED_BYTES || System.nanoTime() - startNanos > MAX_BUFFERED_NANOS;
+        }
+
+        @Override
+        public void pause() throws IOException {
+            throw new SpooledOutput.OverflowException();
+        }
+    }
+
+    /** A streamed read pauses for a client that is behind, and for other reads. */
+    private final class Slicing implements PacedView.Pace {
+        private final Request request;
+        private final SpooledOutput out;
+        private long startNanos = System.nanoTime();
+
+        Slicing(Request request, SpooledOutput out) {
+            this.request = request;
+            this.out = out;
+        }
+
+        @Override
+        public boolean isPauseDue() throws IOException {
+            if (System.nanoTime() - startNanos < SLICE_NANOS) {
+                return out.isClientBehind();
+            }
+            request.requireClient();
+            startNanos = System.nanoTime();
+            return out.isClientBehind() || slices.hasQueuedThreads();
+        }
+
+        @Override
+        public void pause() throws IOException {
+            request.release(slices);
+            out.drain();
+            request.acquire(slices);
+            startNanos = System.nanoTime();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package tideline.server.http;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+
+/**
+ * The shares of scarce things that one connection holds. A client that stalls is waited for at length while that
+ * costs nobody else anything, and only briefly while somebody is queueing for one of these.
+ */
+final class Permits {
+    private final Map<Semaphore, Integer> held = new HashMap<>();
+
+    void acquire(Semaphore pool, int count) {
+        pool.acquireUninterruptibly(count);
+        held.merge(pool, count, Integer::sum);
+    }
+
+    /** Gives back all that is held of this pool, if anything. */
+    void release(Semaphore pool) {
+        if (held.remove(pool) instanceof Integer count) {
+            pool.release(count);
+        }
+    }
+
+    void releaseAll() {
+        held.forEach(Semaphore::release);
+        held.clear();
+    }
+
+    boolean areWanted() {
+        return !held.isEmpty() && held.keySet().stream().anyMatch(Semaphore::hasQueuedThreads);
+    }
+}
