@@ -74,7 +74,8 @@ public final class ClockMap {
     /** The writes that both hold. The lineage must know this map's clocks. */
     public ClockMap meet(Coverage other) {
         List<Tag> shared = new ArrayList<>();
-        other.walkBack(this, (_, _, _) -> {}, (clock, tick) -> shared.add(new Tag(clock, tick)));
+        ClockMap rest = other.withoutUnheldWriters(this, _ -> {});
+        other.walkBack(rest, (_, _, _) -> {}, (clock, tick) -> shared.add(new Tag(clock, tick)));
         return new Coverage(other.lineage(), of(shared)).headsAmong(shared);
     }
 

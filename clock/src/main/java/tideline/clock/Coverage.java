@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -127,7 +128,8 @@ public final class Coverage {
     /** How many of a map's writes are not held. For a clock that the lineage lacks, only its own ticks count. */
     public long countMissing(ClockMap map) {
         long[] count = {0};
-        walkBack(map, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, (_, _) -> {});
+        ClockMap rest = withoutUnheldWriters(map, heads -> count[0] += lineage.countWrites(heads));
+        walkBack(rest, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, (_, _) -> {});
         return count[0];
     }
 
@@ -158,6 +160,27 @@ public final class Coverage {
         return ClockMap.of(tags.stream()
                 .filter(tag -> inherited.get(tag.clock()) < tag.tick())
                 .toList());
+    }
+
+    /**
+     * Takes out of a map the heads of each writer of whom nothing is held. A walk from them would pass every clock that
+     * the writer ever had, and for an empty replica that is the whole lineage.
+     */
+    ClockMap withoutUnheldWriters(ClockMap map, Consumer<List<Tag>> headsOfOne) {
+        Map<String, List<Tag>> unheld = new HashMap<>();
+        for (int i = 0; i < map.size(); i++) {
+            if (ticks.get(map.clock(i)) == 0 && lineage.writerOf(map.clock(i)) instanceof String writer) {
+                fileByWriter();
+                if (!unfollowed.containsKey(writer)) {
+                    unheld.computeIfAbsent(writer, _ -> new ArrayList<>()).add(new Tag(map.clock(i), map.tick(i)));
+                }
+            }
+        }
+        unheld.values().forEach(headsOfOne);
+        return unheld.isEmpty()
+                ? map
+                : map.notPlainlyIn(ClockMap.of(
+                        unheld.values().stream().flatMap(List::stream).toList()));
     }
 
     interface Gap {

@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Every clock that this replica has heard of, parents before children. Knowing a clock is not holding its writes.
  *
  * <p>Thread-safe and append-only. It grows by a clock for each restart anywhere in the fleet, so clocks are packed
- * into one array of longs: id, writer and depth, then a clock and a tick for each parent.
+ * into one array of longs: id, writer and depth, how many writes its ancestors made, then a clock and a tick for each
+ * parent.
  */
 public final class Lineage {
     private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
+
+    private static final int HEAD_LONGS = 3;
 
     private final LongTable ordinalsFromOne = new LongTable(16);
     private final List<String> writers = new ArrayList<>();
@@ -95,8 +98,9 @@ public final class Lineage {
     /** The clock that was learnt {@code ordinal}th, counting from 0. */
     public synchronized Clock get(int ordinal) {
         int start = starts[ordinal];
-        Tag[] parents = new Tag[(starts[ordinal + 1] - start - 2) / 2];
-        Arrays.setAll(parents, i -> new Tag(packed[start + 2 + 2 * i], packed[start + 3 + 2 * i]));
+        int first = start + HEAD_LONGS;
+        Tag[] parents = new Tag[(starts[ordinal + 1] - first) / 2];
+        Arrays.setAll(parents, i -> new Tag(packed[first + 2 * i], packed[first + 2 * i + 1]));
         return new Clock(packed[start], writerAt(ordinal), List.of(parents));
     }
 
@@ -111,6 +115,26 @@ public final class Lineage {
         return parts.matches()
                 ? new Tag(HexFormat.fromHexDigitsToLong(parts.group(1)), Long.parseLong(parts.group(2)))
                 : null;
+    }
+
+    /** How many writes some known heads stand for. One head takes one step, however many ancestors it has. */
+    synchronized long countWrites(List<Tag> heads) {
+        if (heads.size() == 1) {
+            Tag head = heads.getFirst();
+            return packed[starts[ordinalOf(head.clock())] + 2] + head.tick();
+        }
+        // The branches of a fork share ancestors, which must count once.
+        long count = 0;
+        LongTable counted = new LongTable(heads.size());
+        for (List<Tag> left = new ArrayList<>(heads); !left.isEmpty(); ) {
+            Tag tag = left.removeLast();
+            long countedTick = counted.raise(tag.clock(), tag.tick());
+            count += Math.max(0, tag.tick() - countedTick);
+            if (countedTick == 0) {
+                left.addAll(require(tag.clock()).parents());
+            }
+        }
+        return count;
     }
 
     /** Greater than the depth of any ancestor, or 0 if the clock is unknown. */
@@ -135,7 +159,7 @@ public final class Lineage {
 
     private void append(Clock clock, int depth) {
         int at = starts[size];
-        int end = at + 2 + 2 * clock.parents().size();
+        int end = at + HEAD_LONGS + 2 * clock.parents().size();
         if (end > packed.length) {
             packed = Arrays.copyOf(packed, end + end / 2);
         }
@@ -148,6 +172,7 @@ public final class Lineage {
         });
         packed[at++] = clock.id();
         packed[at++] = writer << 32 | depth;
+        packed[at++] = countWrites(clock.parents());
         for (Tag parent : clock.parents()) {
             packed[at++] = parent.clock();
             packed[at++] = parent.tick();

@@ -1,12 +1,15 @@
 package tideline.clock;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.clock.Verdict.Kind.AHEAD;
 import static tideline.clock.Verdict.Kind.BELOW_CUTOFF;
 import static tideline.clock.Verdict.Kind.CURRENT;
 import static tideline.clock.Verdict.Kind.DELTA;
 import static tideline.clock.Verdict.Kind.UNKNOWN;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +67,28 @@ class VerdictTest {
     @Test
     void aRestoredTrainIsOwedItsOwnLostWrites() {
         assertEquals(new Verdict(UNKNOWN, 6), judge(new Tag(DEPOT, 100), new Tag(TRAIN_RESTORED, 30)));
+    }
+
+    /** A walk allocates for each clock that it passes, which is a measure of work that no busy machine disturbs. */
+    @Test
+    void anEmptyReplicaIsJudgedWithoutWalkingTheLineage() {
+        int restarts = 100_000;
+        Tag head = new Tag(TRAIN, 10);
+        for (long clock = 100; clock < 100 + restarts; clock++) {
+            lineage.add(new Clock(clock, "train", List.of(head)));
+            head = new Tag(clock, 3);
+        }
+        ClockMap newest = ClockMap.of(List.of(new Tag(DEPOT, 100), head));
+        Coverage nothing = new Coverage(lineage, ClockMap.EMPTY);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        assertEquals(
+                new Verdict(BELOW_CUTOFF, 110 + 3 * restarts), Verdict.of(ClockMap.EMPTY, nothing, newest, newest));
+        assertEquals(ClockMap.EMPTY, newest.meet(nothing));
+
+        long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+        assertTrue(allocated < 20 * restarts, allocated + " bytes were allocated");
     }
 
     private Verdict judge(Tag... heads) {

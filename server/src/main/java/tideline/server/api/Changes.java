@@ -92,7 +92,7 @@ final class Changes {
 
     /** The cursor at the end of this extent. */
     synchronized Cursor endOf(Extent extent) {
-        // The count walks the whole lineage, but can only change when the oldest map does.
+        // The count can only change when the oldest map does.
         if (!extent.oldest().equals(countedAtOldest)) {
             long held = new Coverage(node.storage().lineage(), ClockMap.EMPTY).countMissing(extent.newest());
             installed = held - extent.end();
