@@ -34,8 +34,7 @@ final class Agreement {
         report.put("records_compared", comparePages(site.workload(), apis));
         if (site.comparesDigests() && apis.size() > 1) {
             List<Api> few = apis.subList(0, Math.min(apis.size(), MOST_DIGESTS));
-            List<JsonNode> digests =
-                    Parallel.map(few, api -> api.get("/v1/digest").json());
+            List<JsonNode> digests = Parallel.map(few, Api::digest);
             WrongResult.unless(allEqual(digests), "the digests differ: %s", digests);
             report.put("records_digested", digests.getFirst().path("records").asLong());
         }

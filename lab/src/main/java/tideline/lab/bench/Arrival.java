@@ -3,6 +3,7 @@ package tideline.lab.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import tideline.lab.fleet.Direction;
 
 /**
  * One train's way from a restored link to {@code current}.
@@ -14,6 +15,7 @@ record Arrival(
         double seconds,
         double firstWriteSeconds,
         long linkBytes,
+        Inflow inflow,
         JsonNode received,
         double cpuSeconds,
         long peakMegabytes) {
@@ -27,12 +29,14 @@ record Arrival(
         Stopwatch watch = new Stopwatch();
         train.link().heal();
         double firstWriteSeconds = Double.NaN;
+        Inflow inflow = new Inflow();
         while (true) {
             JsonNode status = train.api().status();
             JsonNode received = status.path("received");
             long writes = received.path("writes").asLong();
             long bytes = train.linkBytes() - bytesBefore;
             double seconds = watch.seconds();
+            inflow.note(seconds, train.link().bytes(Direction.BACK), writes);
             if (writes > 0 && Double.isNaN(firstWriteSeconds)) {
                 firstWriteSeconds = seconds;
             }
@@ -40,13 +44,22 @@ record Arrival(
             if (state.equals("current")) {
                 double cpuSeconds = meter.cpuSeconds();
                 site.expected().checkEndOfHistory(train.api());
-                return new Arrival(seconds, firstWriteSeconds, bytes, received, cpuSeconds, meter.peakMegabytes());
+                return new Arrival(
+                        seconds, firstWriteSeconds, bytes, inflow, received, cpuSeconds, meter.peakMegabytes());
             }
             WrongResult.unless(seconds < GIVE_UP.toSeconds(), "%s never became current", status);
             Progress.update(
                     "%s is %s: %,d writes, %,d bytes", status.path("name").asText(), state, writes, bytes);
             Thread.sleep(poll);
         }
+    }
+
+    /** How a backlog came, by a status's counters of what was received. */
+    static String wayOf(JsonNode received) {
+        if (received.path("snapshots").asLong() > 0) {
+            return "snapshot";
+        }
+        return received.path("compacted").asLong() > 0 ? "compacted" : "delta";
     }
 
     long count(String counter) {

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
                 + " stderr, and ends with one line of JSON.",
         subcommands = {
             CatchUpBench.class,
+            GapsBench.class,
             VerdictsBench.class,
             StormBench.class,
             RestartsBench.class,

@@ -1,5 +1,6 @@
 package tideline.lab.bench;
 
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,8 +21,12 @@ abstract class Benchmark implements Callable<Integer> {
     /** Throws {@link WrongResult} if the replicas' data or their account of it is wrong. */
     abstract void measure(Site site, Report report) throws Exception;
 
+    /** Runs before the site is made. */
+    void adjust(SiteOptions options) throws IOException, InterruptedException {}
+
     @Override
     public Integer call() throws Exception {
+        adjust(options);
         Report report = new Report();
         report.put("bench", command.name()).put("seed", options.seed).put("assets", options.assets);
         report.put("shape", Ndjson.word(options.shape));

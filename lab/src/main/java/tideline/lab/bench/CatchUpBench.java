@@ -45,7 +45,6 @@ final class CatchUpBench extends Benchmark {
         report.put("writes", writes).put("trains", trains);
         ReplicaProcess depot = prepare(site);
         Homecoming homecoming = new Homecoming(site, depot, trains, link.shape());
-        long oldestBefore = oldestTicks(depot);
         homecoming.writeOffline(writes, report);
         homecoming.run(report, () -> {});
         long shipped = homecoming.total("writes");
@@ -56,7 +55,7 @@ final class CatchUpBench extends Benchmark {
         report.put("link_bytes_per_write", (double) homecoming.linkBytes() / shipped);
         link.reportTo(report, homecoming.seconds(), homecoming.linkBytes() / trains);
         if (fullLog) {
-            report.put("writes_truncated_meanwhile", oldestTicks(depot) - oldestBefore);
+            report.put("writes_truncated_meanwhile", homecoming.writesTruncated());
         }
         if (aftermath) {
             reportAftermath(site, homecoming.trains().getFirst(), report);
@@ -89,15 +88,5 @@ final class CatchUpBench extends Benchmark {
         long outageSeconds = (System.currentTimeMillis() - leftMillis) / 1000;
         long retentionSeconds = outageSeconds + (fullLog ? MARGIN_SECONDS : 6 * 3600);
         return site.depot(Past.DEPOT, "--log-retention", retentionSeconds + "s");
-    }
-
-    private static long oldestTicks(ReplicaProcess depot) throws IOException, InterruptedException {
-        return depot.api()
-                .get("/v1/clocks")
-                .json()
-                .path("oldest")
-                .valueStream()
-                .mapToLong(tag -> Long.parseLong(tag.asText().replaceFirst(".*:", "")))
-                .sum();
     }
 }

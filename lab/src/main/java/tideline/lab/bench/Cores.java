@@ -26,8 +26,10 @@ final class Cores {
         return ofTrain(1 + number % Math.max(1, sets(each) - 1), each);
     }
 
-    static String leftToTheDepot(int each) throws IOException {
-        return text(allowed(), 0, each);
+    /** The first so many, or those after them, and so on. */
+    static String ofDepot(int number, int each) throws IOException {
+        List<Integer> allowed = allowed();
+        return text(allowed, each * (number % Math.max(1, allowed.size() / each)), each);
     }
 
     private static int sets(int each) throws IOException {

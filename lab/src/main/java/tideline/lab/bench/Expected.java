@@ -22,6 +22,10 @@ import tideline.record.Write;
 final class Expected {
     private static final int SAMPLED_ASSETS = 2_000;
 
+    /** All that is known at the end of a prepared history, for another run to carry on from. */
+    record Sample(
+            List<ExpectedRecord.Prepared> records, @Nullable Key last) {}
+
     private final int oneIn;
     private final String hottestAsset;
     private final String hottestDefect;
@@ -47,6 +51,16 @@ final class Expected {
         if (write.merge() == Merge.LATEST && !write.key().id().equals(hottestAsset)) {
             lastPrepared = write.key();
         }
+    }
+
+    Sample sample() {
+        return new Sample(
+                records.values().stream().map(ExpectedRecord::prepared).toList(), lastPrepared);
+    }
+
+    void load(Sample sample) {
+        sample.records().forEach(record -> recordOf(record.key()).load(record));
+        lastPrepared = sample.last();
     }
 
     /** Takes an edit that is about to be sent. */

@@ -28,7 +28,10 @@ import tideline.record.Write;
 final class ExpectedRecord {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private record Value(Field field, Tag tag, long stamp, Merge merge) {}
+    record Value(Field field, Tag tag, long stamp, Merge merge) {}
+
+    /** What the prepared history left of a record, by field. */
+    record Prepared(Key key, Map<String, List<Value>> fields) {}
 
     private record Saved(Edit edit, Tag tag) {}
 
@@ -55,6 +58,14 @@ final class ExpectedRecord {
             }
         }
         fields.values().removeIf(List::isEmpty);
+    }
+
+    synchronized Prepared prepared() {
+        return new Prepared(key, fields);
+    }
+
+    synchronized void load(Prepared prepared) {
+        fields.putAll(prepared.fields());
     }
 
     synchronized void sending() {

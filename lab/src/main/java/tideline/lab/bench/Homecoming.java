@@ -4,9 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import tideline.lab.fleet.ReplicaProcess;
@@ -30,13 +29,15 @@ final class Homecoming {
     private final CountDownLatch allCurrent = new CountDownLatch(1);
     private List<Arrival> arrivals = List.of();
     private double depotCpuSeconds;
+    private long truncatedBefore;
 
     /** Starts the replicas, with their links cut. */
-    Homecoming(Site site, ReplicaProcess depot, int trainCount, Shape link) throws IOException, InterruptedException {
+    Homecoming(Site site, ReplicaProcess depot, int trainCount, Shape link, String... trainFlags)
+            throws IOException, InterruptedException {
         this.site = site;
         this.depot = depot;
         for (int i = 0; i < trainCount; i++) {
-            Train train = site.train(depot);
+            Train train = site.train(depot, trainFlags);
             train.link().shape(link);
             trains.add(train);
             crews.add(new Clients(site, train.api(), 1 + train.number(), 1));
@@ -99,6 +100,10 @@ final class Homecoming {
         allCurrent.await();
     }
 
+    Arrival firstArrival() {
+        return arrivals.getFirst();
+    }
+
     /** Until the last train was current. */
     double seconds() {
         return worst(Arrival::seconds);
@@ -107,6 +112,11 @@ final class Homecoming {
     /** All that the depot spent until then, the fleet's writes included. */
     double depotCpuSeconds() {
         return depotCpuSeconds;
+    }
+
+    /** How many writes have left the depot's log since the links were restored. */
+    long writesTruncated() throws IOException, InterruptedException {
+        return depotOldestTicks() - truncatedBefore;
     }
 
     long linkBytes() {
@@ -126,10 +136,11 @@ final class Homecoming {
     private double restoreLinks(Meanwhile meanwhile, Runnable onFirstTrainCurrent)
             throws IOException, InterruptedException {
         Progress.say("restoring the links");
+        truncatedBefore = depotOldestTicks();
         Duration poll = Duration.ofMillis(trains.size() == 1 ? 20 : 100);
         Meter meter = new Meter(depot);
-        FutureTask<Double> safe = start(this::timeUntilSafe);
-        FutureTask<Boolean> other = start(() -> {
+        Future<Double> safe = Parallel.start(this::timeUntilSafe);
+        Future<Boolean> other = Parallel.start(() -> {
             meanwhile.run();
             return true;
         });
@@ -147,16 +158,20 @@ final class Homecoming {
         return Parallel.await(safe);
     }
 
+    private long depotOldestTicks() throws IOException, InterruptedException {
+        return depot.api()
+                .get("/v1/clocks")
+                .json()
+                .path("oldest")
+                .valueStream()
+                .mapToLong(tag -> Long.parseLong(tag.asText().replaceFirst(".*:", "")))
+                .sum();
+    }
+
     /** A peer takes a writer's writes in order, so once it has a new one it has the backlog. NaN if that took too long. */
     private double timeUntilSafe() throws IOException, InterruptedException {
         Stopwatch watch = new Stopwatch();
         Clients crew = crews.getFirst();
         return crew.send(crew.next(1).getFirst(), "&wait_for=peer&timeout=100s") == 200 ? watch.seconds() : Double.NaN;
-    }
-
-    private static <R> FutureTask<R> start(Callable<R> work) {
-        FutureTask<R> task = new FutureTask<>(work);
-        Thread.ofPlatform().daemon().start(task);
-        return task;
     }
 }

@@ -3,10 +3,12 @@ package tideline.lab.bench;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** Does one slow thing to many replicas at once. */
 final class Parallel {
@@ -41,6 +43,13 @@ final class Parallel {
             action.apply(item);
             return item;
         });
+    }
+
+    /** Starts the work on a thread of its own. */
+    static <R> Future<R> start(Callable<R> work) {
+        FutureTask<R> task = new FutureTask<>(work);
+        Thread.ofPlatform().daemon().start(task);
+        return task;
     }
 
     /** The result, or the failure as it was thrown. */

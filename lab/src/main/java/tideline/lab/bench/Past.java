@@ -1,11 +1,7 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,14 +12,11 @@ import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.lab.workload.History;
 import tideline.lab.workload.Preload;
-import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
-import tideline.record.block.Block;
-import tideline.record.block.Blocks;
 
 /**
  * Lives through hours of a depot's past in seconds, by handing a fleet's history straight to its log and store.
@@ -34,23 +27,20 @@ import tideline.record.block.Blocks;
 final class Past implements AutoCloseable {
     static final String DEPOT = "depot-0";
 
-    private static final int STRETCHES_AHEAD = Runtime.getRuntime().availableProcessors();
-
-    private record Encoded(List<Block> blocks, List<Write> sampled, long arrivalMillis) {}
-
     private final Site site;
     private final Lineage lineage = new Lineage();
     private final History history;
     private final int stretchWrites;
     private final PreparedFolder folder;
-    private final Queue<Future<Encoded>> encoding = new ArrayDeque<>();
+    private final BlockEncoder encoder;
 
     /** @param writes how many there will be, so that the last of them can arrive about now */
     Past(Site site, long writes) throws IOException {
         this.site = site;
         long startMillis = System.currentTimeMillis() - writes * 1000 / Workload.WRITES_PER_SECOND;
         this.history = new History(site.workload(), Workload.WRITERS, lineage, startMillis);
-        this.stretchWrites = site.workload().shape() == RecordShape.LARGE_BODIES ? 200 : 60_000;
+        this.stretchWrites = BlockEncoder.stretchWrites(site.workload().shape());
+        this.encoder = new BlockEncoder(lineage, site.expected());
         this.folder = new PreparedFolder(site.folderOf(DEPOT), DEPOT, lineage);
     }
 
@@ -75,8 +65,7 @@ final class Past implements AutoCloseable {
     /** Loads every asset, so long ago that the log no longer has it. */
     void preload() throws IOException, InterruptedException {
         Preload preload = new Preload(site.workload(), lineage, history.nowMillis() - 1000);
-        int[] next = {0};
-        run(site.workload().assets(), false, count -> preload.assets((next[0] += count) - count, count));
+        run(site.workload().assets(), false, preload::next);
     }
 
     /** Writes that are still in the log. */
@@ -94,7 +83,7 @@ final class Past implements AutoCloseable {
             submit(history.restartEveryWriter(), true);
             Progress.update("restarted every writer %,d times", i);
         }
-        drain(0, true);
+        encoder.deliverAll();
     }
 
     /** The only write of a writer that is never heard of again. */
@@ -107,7 +96,7 @@ final class Past implements AutoCloseable {
         // Among other writes, since repacking would not have left it a block of its own.
         Supplier<List<Write>> others = history.next(stretchWrites);
         submit(() -> Stream.concat(others.get().stream(), Stream.of(write)).toList(), true);
-        drain(0, true);
+        encoder.deliverAll();
     }
 
     /** Gives these trains all that the depot holds so far, as if they had been linked until this moment. */
@@ -126,7 +115,7 @@ final class Past implements AutoCloseable {
             submit(stretches.apply((int) Math.min(stretchWrites, writes - done)), logged);
             Progress.update("prepared %,d of %,d writes", done, writes);
         }
-        drain(0, logged);
+        encoder.deliverAll();
         if (!logged) {
             folder.cutLog();
         }
@@ -134,25 +123,11 @@ final class Past implements AutoCloseable {
 
     private void submit(Supplier<List<Write>> stretch, boolean logged) throws IOException, InterruptedException {
         long arrivalMillis = history.nowMillis();
-        encoding.add(CompletableFuture.supplyAsync(() -> encode(stretch.get(), arrivalMillis)));
-        drain(STRETCHES_AHEAD, logged);
-    }
-
-    private Encoded encode(List<Write> writes, long arrivalMillis) {
-        List<Write> sampled = writes.stream()
-                .filter(write -> site.expected().samples(write.key()))
-                .toList();
-        return new Encoded(Blocks.encode(writes, lineage), sampled, arrivalMillis);
-    }
-
-    private void drain(int downTo, boolean logged) throws IOException, InterruptedException {
-        while (encoding.size() > downTo) {
-            Encoded next = Parallel.await(encoding.remove());
-            next.sampled().forEach(site.expected()::prepared);
+        encoder.submit(stretch, blocks -> {
             if (logged) {
-                folder.log(next.blocks(), next.arrivalMillis());
+                folder.log(blocks, arrivalMillis);
             }
-            folder.apply(next.blocks());
-        }
+            folder.apply(blocks);
+        });
     }
 }

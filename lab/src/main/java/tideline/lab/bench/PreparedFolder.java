@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.lab.fleet.Folders;
 import tideline.log.FileDisk;
 import tideline.log.Log;
 import tideline.log.LogLimits;
@@ -17,7 +17,10 @@ import tideline.record.block.Block;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.store.RocksStore;
+import tideline.store.SnapshotChunk;
+import tideline.store.SnapshotReader;
 import tideline.store.Store;
+import tideline.store.rocks.Database;
 import tideline.sync.local.Memo;
 import tideline.sync.wire.Membership;
 
@@ -31,7 +34,7 @@ final class PreparedFolder implements AutoCloseable {
     private final Lineage lineage;
     private final Log log;
     private Store store;
-    private ClockMap map = ClockMap.EMPTY;
+    private ClockMap map;
     private List<Block> batch = new ArrayList<>();
     private long batchBytes;
     private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
@@ -42,6 +45,7 @@ final class PreparedFolder implements AutoCloseable {
         this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
         new Memo(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of()).save(new FileDisk(folder.log()));
         this.store = RocksStore.open(folder.store(), lineage);
+        this.map = store.applied();
     }
 
     ClockMap map() {
@@ -58,6 +62,7 @@ final class PreparedFolder implements AutoCloseable {
             if (batchBytes + block.rawBytes() > store.batchLimitBytes()) {
                 startApplying();
             }
+            block.spans().openings().forEach(lineage::add);
             batch.add(block);
             batchBytes += block.rawBytes();
             map = map.advance(block.spans());
@@ -75,13 +80,45 @@ final class PreparedFolder implements AutoCloseable {
     void copyTo(List<Path> others) throws IOException, InterruptedException {
         flush();
         store.close();
-        Parallel.forEach(others, other -> {
-            try (DataFolder copy = claim(other, other.getFileName().toString())) {
-                Folders.copy(folder.log(), copy.log());
-                shareStore(copy.store());
-            }
-        });
+        Parallel.forEach(
+                others,
+                other -> copy(
+                        folder.log().getParent(), other, other.getFileName().toString()));
         store = RocksStore.open(folder.store(), lineage);
+    }
+
+    /** Does all the compaction that the writes so far have made due. */
+    void settle() {
+        flush();
+        store.close();
+        Database.compact(folder.store());
+        store = RocksStore.open(folder.store(), lineage);
+    }
+
+    /** The size of the snapshot that a replica which holds these writes would get from this one. */
+    long snapshotBytes(ClockMap held) {
+        long bytes = 0;
+        try (SnapshotReader snapshot = store.readSnapshot(held)) {
+            for (SnapshotChunk chunk; (chunk = snapshot.nextChunk()) != null; ) {
+                bytes += chunk.bytes().length;
+            }
+        }
+        return bytes;
+    }
+
+    /** Makes a new folder for the replica of this name, from one that nothing is writing to. */
+    static void copy(Path source, Path target, String name) throws IOException {
+        try (DataFolder copy = claim(target, name)) {
+            List<Path> segments;
+            try (Stream<Path> files = Files.list(source.resolve("log"))) {
+                segments = files.filter(file -> file.toString().endsWith(".log"))
+                        .sorted()
+                        .toList();
+            }
+            Path open = segments.getLast();
+            share(open.getParent(), copy.log(), file -> file.toString().endsWith(".log") && !file.equals(open));
+            share(source.resolve("store"), copy.store(), file -> file.toString().endsWith(".sst"));
+        }
     }
 
     @Override
@@ -93,16 +130,15 @@ final class PreparedFolder implements AutoCloseable {
         }
     }
 
-    /** RocksDB never changes a table, so copies can link to it, and many trains fit on one disk. */
-    private void shareStore(Path target) throws IOException {
-        boolean sameDisk =
-                Files.getFileStore(Files.createDirectories(target)).equals(Files.getFileStore(folder.store()));
-        try (Stream<Path> paths = Files.walk(folder.store())) {
+    /** Copies link to the files that never change, so that many replicas fit on one disk. */
+    private static void share(Path source, Path target, Predicate<Path> isImmutable) throws IOException {
+        boolean sameDisk = Files.getFileStore(target).equals(Files.getFileStore(source));
+        try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
-                Path copy = target.resolve(folder.store().relativize(path));
+                Path copy = target.resolve(source.relativize(path));
                 if (Files.isDirectory(path)) {
                     Files.createDirectories(copy);
-                } else if (sameDisk && path.toString().endsWith(".sst")) {
+                } else if (sameDisk && isImmutable.test(path)) {
                     Files.createLink(copy, path);
                 } else {
                     Files.copy(path, copy);

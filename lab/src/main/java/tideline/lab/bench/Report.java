@@ -24,6 +24,11 @@ final class Report {
         return new Report(figures.putObject(name));
     }
 
+    /** One more in a series of sections. */
+    Report appendSection(String name) {
+        return new Report(figures.withArrayProperty(name).addObject());
+    }
+
     Report put(String name, String value) {
         figures.put(name, value);
         return this;

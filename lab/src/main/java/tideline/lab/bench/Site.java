@@ -30,6 +30,7 @@ final class Site implements AutoCloseable {
     private final Expected expected;
     private final List<ReplicaProcess> replicas = new ArrayList<>();
     private final List<LinkProxy> links = new ArrayList<>();
+    private int trains;
     private boolean settled;
     private final Map<String, Path> crowd = new HashMap<>();
 
@@ -42,6 +43,11 @@ final class Site implements AutoCloseable {
                 : Files.createDirectories(options.profile).toAbsolutePath();
         this.authority = Authority.create(root.resolve("certs"), "bench");
         this.expected = new Expected(workload);
+    }
+
+    /** An empty site with the same workload. */
+    Site another() throws IOException, GeneralSecurityException {
+        return new Site(options);
     }
 
     Workload workload() {
@@ -94,14 +100,27 @@ final class Site implements AutoCloseable {
         return add(spec(name, Role.DEPOT).withFlags(flags));
     }
 
+    /** As {@link #depot}, but confined to so many cores. Each further one has the next so many, if there are enough. */
+    ReplicaProcess depotOn(int cores, String name, String... flags) throws IOException {
+        return add(spec(name, Role.DEPOT).withFlags(flags).withCores(Cores.ofDepot(replicas.size(), cores)));
+    }
+
+    /** A link to a depot, which is cut. */
+    LinkProxy linkTo(ReplicaProcess depot) throws IOException {
+        LinkProxy link = LinkProxy.to(depot.spec().link());
+        links.add(link);
+        link.cut();
+        return link;
+    }
+
     /** The next train by number. It is not yet started, and its link is cut. */
     Train train(ReplicaProcess depot, String... flags) throws IOException {
-        return trainOn(coresOfTrain(links.size()), depot, flags);
+        return trainOn(coresOfTrain(trains), depot, flags);
     }
 
     /** As {@link #train}, but on the cores that no other train uses, where a storm of them cannot starve it. */
     Train trainBesideDepot(ReplicaProcess depot) throws IOException {
-        return trainOn(Cores.leftToTheDepot(options.trainCores), depot);
+        return trainOn(Cores.ofDepot(0, options.trainCores), depot);
     }
 
     List<ReplicaProcess> replicas() {
@@ -162,10 +181,8 @@ final class Site implements AutoCloseable {
     }
 
     private Train trainOn(String cores, ReplicaProcess depot, String... flags) throws IOException {
-        int number = links.size();
-        LinkProxy link = LinkProxy.to(depot.spec().link());
-        links.add(link);
-        link.cut();
+        int number = trains++;
+        LinkProxy link = linkTo(depot);
         ReplicaSpec spec = spec(Train.nameOf(number), Role.TRAIN).withPeers(List.of(link.address()));
         return new Train(number, add(spec.withFlags(flags).withCores(cores)), link);
     }

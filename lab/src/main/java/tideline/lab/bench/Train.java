@@ -1,7 +1,6 @@
 package tideline.lab.bench;
 
 import tideline.lab.fleet.Api;
-import tideline.lab.fleet.Direction;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 
@@ -17,6 +16,6 @@ record Train(int number, ReplicaProcess replica, LinkProxy link) {
 
     /** Both ways, with TLS and handshakes. */
     long linkBytes() {
-        return link.bytes(Direction.OUT) + link.bytes(Direction.BACK);
+        return link.bytes();
     }
 }

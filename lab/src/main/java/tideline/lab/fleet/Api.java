@@ -32,6 +32,7 @@ public final class Api {
     }
 
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration DIGEST_TIMEOUT = Duration.ofHours(1);
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final HttpClient HTTP = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -63,6 +64,11 @@ public final class Api {
 
     public JsonNode status() throws IOException, InterruptedException {
         return get("/v1/status").json();
+    }
+
+    /** The replica's own digest of all its records, which at full size takes minutes. */
+    public JsonNode digest() throws IOException, InterruptedException {
+        return send(request("/v1/digest").timeout(DIGEST_TIMEOUT).build()).json();
     }
 
     /** Hashes the whole export here, so that equal results do not rest on the replica's own digest. */

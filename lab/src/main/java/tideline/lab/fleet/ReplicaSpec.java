@@ -99,7 +99,8 @@ public record ReplicaSpec(
         return command;
     }
 
-    static String text(InetSocketAddress address) {
+    /** An address as flags take it. */
+    public static String text(InetSocketAddress address) {
         return address.getAddress().getHostAddress() + ":" + address.getPort();
     }
 

@@ -35,7 +35,7 @@ final class Bodies {
     Edit edit(Action action, RandomGenerator random, long wallMillis) {
         int number = action.number();
         return switch (action.kind()) {
-            case READING -> assetEdit(Op.PATCH, number, reading(random, wallMillis));
+            case READING -> assetEdit(Op.PATCH, readingId(number, wallMillis), reading(random, wallMillis));
             case PATCH_DEFECT -> defectEdit(Op.PATCH, number, List.of(status(random), severity(random)));
             case PUT_DEFECT -> defectEdit(Op.PUT, number, defect(random));
             case DELETE_DEFECT -> defectEdit(Op.DELETE, number, List.of());
@@ -52,7 +52,7 @@ final class Bodies {
                 text("installed", LocalDate.ofEpochDay(random.nextInt(20_000)).toString()));
         fields.add(text("note", words.note(random)));
         fields.addAll(reading(random, wallMillis));
-        return assetEdit(Op.PUT, number, fields);
+        return assetEdit(Op.PUT, assetId(number), fields);
     }
 
     String assetId(int number) {
@@ -63,9 +63,13 @@ final class Bodies {
         return id('D', number);
     }
 
-    private Edit assetEdit(Op op, int number, List<Field> fields) {
+    private String readingId(int asset, long wallMillis) {
+        return shape == RecordShape.APPEND_ONLY ? assetId(asset) + "-" + wallMillis : assetId(asset);
+    }
+
+    private Edit assetEdit(Op op, String id, List<Field> fields) {
         Merge merge = shape == RecordShape.ALL_KEEP ? Merge.KEEP : Merge.LATEST;
-        return new Edit(op, merge, new Key("assets", assetId(number)), fields, List.of());
+        return new Edit(op, merge, new Key("assets", id), fields, List.of());
     }
 
     private Edit defectEdit(Op op, int number, List<Field> fields) {
@@ -77,7 +81,7 @@ final class Bodies {
         Field gauge = number("gauge_um", random.nextInt(1_430_000, 1_445_001));
         Field seen = number("seen_at", wallMillis);
         return switch (shape) {
-            case RAILWAY, UUID_IDS, ALL_KEEP -> List.of(wear, gauge, seen);
+            case RAILWAY, UUID_IDS, ALL_KEEP, APPEND_ONLY -> List.of(wear, gauge, seen);
             case NESTED -> List.of(Field.of("reading", nested(random, wallMillis)));
             case FLOATS -> List.of(real("wear_mm", 0, 10, random), real("gauge_mm", 1430, 1445, random), seen);
             case FREE_TEXT -> List.of(wear, gauge, seen, text("remark", words.note(random)));

@@ -46,6 +46,7 @@ public final class History {
     private final Workload workload;
     private final Lineage lineage;
     private final long startMillis;
+    private final int writesPerSecond;
     private final SplittableRandom random;
     private final List<Origin> origins;
     private final KeptValues defects;
@@ -57,6 +58,12 @@ public final class History {
 
     /** @param lineage learns the writers' clocks as they open */
     public History(Workload workload, int writers, Lineage lineage, long startMillis) {
+        this(workload, writers, lineage, startMillis, Workload.WRITES_PER_SECOND);
+    }
+
+    /** A history at another pace than the workload's. */
+    public History(Workload workload, int writers, Lineage lineage, long startMillis, int writesPerSecond) {
+        this.writesPerSecond = writesPerSecond;
         this.workload = workload;
         this.lineage = lineage;
         this.startMillis = startMillis;
@@ -73,7 +80,7 @@ public final class History {
 
     /** When the next write reaches the depot. */
     public long nowMillis() {
-        return startMillis + count * 1000 / Workload.WRITES_PER_SECOND;
+        return startMillis + count * 1000 / writesPerSecond;
     }
 
     public Supplier<List<Write>> next(int writes) {

@@ -17,6 +17,7 @@ public final class Preload {
     private final Workload workload;
     private final long clock;
     private final long startMillis;
+    private int loaded;
 
     /** @param lineage learns the importer's clock */
     public Preload(Workload workload, Lineage lineage, long endMillis) {
@@ -26,8 +27,10 @@ public final class Preload {
         lineage.add(new Clock(clock, "importer", List.of()));
     }
 
-    /** The puts of so many assets from {@code first} on, to be made on any thread. */
-    public Supplier<List<Write>> assets(int first, int count) {
+    /** The puts of the next so many assets, to be made on any thread. */
+    public Supplier<List<Write>> next(int count) {
+        int first = loaded;
+        loaded += count;
         return () -> IntStream.range(first, first + count).mapToObj(this::put).toList();
     }
 

@@ -14,5 +14,7 @@ public enum RecordShape {
     /** Every reading carries a report of 100 KB. */
     LARGE_BODIES,
     /** Readings merge by {@code keep} too. */
-    ALL_KEEP
+    ALL_KEEP,
+    /** Each reading is a new record, named after its asset and its time, so little is ever overwritten. */
+    APPEND_ONLY
 }

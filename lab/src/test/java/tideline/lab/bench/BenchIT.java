@@ -30,6 +30,15 @@ class BenchIT {
     }
 
     @Test
+    void aGapIsSetAgainstItsTrimmedSnapshot() throws IOException {
+        JsonNode trial = bench("gaps", "--gaps=1h", "--mbit=0").at("/trials/0");
+
+        assertEquals("delta", trial.path("came").asText());
+        assertTrue(trial.path("writes_logged").asInt() >= 3_600);
+        assertTrue(trial.path("trimmed_snapshot_mb").asDouble() > 0);
+    }
+
+    @Test
     void standInsSpeakTheProtocol() throws IOException {
         JsonNode report = bench("storm", "--writes=1000", "--held=1000", "--trains=1", "--handshakes=3", "--seconds=1");
 

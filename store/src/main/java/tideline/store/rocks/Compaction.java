@@ -40,6 +40,17 @@ final class Compaction {
         }
     }
 
+    /** Waits until no round is running or due. */
+    void awaitIdle() throws RocksDBException {
+        while (db.getLongProperty("rocksdb.compaction-pending") + db.getLongProperty("rocksdb.num-running-compactions")
+                > 0) {
+            if (db.getLongProperty("rocksdb.background-errors") > 0) {
+                throw new RocksDBException("a compaction failed");
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+    }
+
     /** Waits while it is at work and far behind, since each file that it has yet to merge costs memory. */
     void awaitRoom() {
         try {

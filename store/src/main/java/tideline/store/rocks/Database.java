@@ -71,6 +71,20 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** Does the compaction that is due in a folder that is not open, on every core. An open database takes few. */
+    public static void compact(Path folder) {
+        RocksDB.loadLibrary();
+        int cores = Runtime.getRuntime().availableProcessors();
+        try (Tuning tuning = new Tuning();
+                RocksDB db = RocksDB.open(
+                        tuning.options().setMaxBackgroundJobs(2 * cores).setMaxSubcompactions(cores),
+                        folder.toString())) {
+            new Compaction(db).awaitIdle();
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
+    }
+
     /** The rows as they are now. */
     public Edition edition() {
         shared.retain();

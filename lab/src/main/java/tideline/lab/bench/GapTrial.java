@@ -1,0 +1,118 @@
+package tideline.lab.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.fleet.Shape;
+import tideline.lab.workload.Ndjson;
+
+/** Returns of one train, after one gap, over one kind of link. Each starts from fresh copies of the same folders. */
+final class GapTrial {
+    enum Kind {
+        /** Nothing goes wrong. The others' bytes are set against this one's, if it comes first. */
+        PLAIN,
+        /** The train insists on every write. */
+        EXACT,
+        KILL_TRAIN,
+        KILL_DEPOT,
+        CHANGE_DEPOT
+    }
+
+    private static final int KILLS = 10;
+
+    /** A transfer that starts over each time is left alone after so many, or it would never end. */
+    private static final int MOST_CHANGES_OF_DEPOT = 30;
+
+    private final HistoryArchive archive;
+    private final Departures departures;
+    private final int gapMinutes;
+    private final Shape link;
+    private final int depotCores;
+    private long undisturbedBytes;
+
+    GapTrial(HistoryArchive archive, Departures departures, int gapMinutes, Shape link, int depotCores)
+            throws IOException {
+        this.archive = archive;
+        this.departures = departures;
+        this.gapMinutes = gapMinutes;
+        this.link = link;
+        this.depotCores = depotCores;
+        this.undisturbedBytes = departures.trimmedSnapshotBytes(gapMinutes);
+    }
+
+    void run(Kind kind, Site site, Report report) throws IOException, InterruptedException {
+        report.put("gap_minutes", gapMinutes).put("mbit", link.megabitsPerSecond());
+        report.put("trial", Ndjson.word(kind));
+        report.put("trimmed_snapshot_mb", departures.trimmedSnapshotBytes(gapMinutes) / 1e6);
+        site.expected().load(archive.sample());
+        departures.copyTrainTo(gapMinutes, site.folderOf(Train.nameOf(0)));
+        ReplicaProcess depot = depot(site, Past.DEPOT);
+        switch (kind) {
+            case PLAIN -> undisturbedBytes = undisturbed(site, depot, report).linkBytes();
+            case EXACT -> exact(site, depot, report);
+            case KILL_TRAIN -> reportTo(report, new Interruptions(site, depot, link).killTrain(KILLS, spacing()));
+            case KILL_DEPOT -> reportTo(report, new Interruptions(site, depot, link).killDepot(KILLS, spacing()));
+            case CHANGE_DEPOT -> {
+                ReplicaProcess other = depot(
+                        site, "depot-1", "--peer", ReplicaSpec.text(depot.spec().link()));
+                Interruptions moving = new Interruptions(site, depot, other, link);
+                reportTo(report, moving.changeDepot(MOST_CHANGES_OF_DEPOT, spacing()));
+            }
+        }
+        Agreement.check(site, report);
+        Progress.say("%s", report);
+    }
+
+    private Homecoming undisturbed(Site site, ReplicaProcess depot, Report report, String... trainFlags)
+            throws IOException, InterruptedException {
+        Homecoming homecoming = new Homecoming(site, depot, 1, link, trainFlags);
+        homecoming.writeOffline(archive.plan().writesIn(gapMinutes), report);
+        homecoming.run(report, () -> {});
+        Arrival arrival = homecoming.firstArrival();
+        report.put("came", Arrival.wayOf(arrival.received())).put("writes_logged", arrival.count("writes"));
+        arrival.inflow().reportTo(report);
+        reportBytes(report, arrival.seconds(), arrival.linkBytes());
+        return homecoming;
+    }
+
+    private void exact(Site site, ReplicaProcess depot, Report report) throws IOException, InterruptedException {
+        Homecoming homecoming = undisturbed(site, depot, report, "--catch-up", "exact");
+        long missed = archive.plan().writesIn(gapMinutes);
+        if (gapMinutes < HistoryReplay.LOG_RETENTION.toMinutes()) {
+            WrongResult.unless(homecoming.total("snapshots") + homecoming.total("compacted") == 0, "it was not exact");
+            WrongResult.unless(homecoming.total("writes") >= missed, "current without every write");
+            WrongResult.unless(homecoming.total("duplicates") == 0, "some writes came twice");
+        }
+        report.put("writes_truncated_meanwhile", homecoming.writesTruncated());
+    }
+
+    private void reportTo(Report report, Interruptions.Outcome outcome) throws IOException {
+        report.put("faults", outcome.faults()).put("seconds", outcome.seconds());
+        report.put("came", Arrival.wayOf(outcome.received()));
+        reportBytes(report, outcome.seconds(), outcome.linkBytes());
+        report.put("percent_sent_again", 100.0 * (outcome.linkBytes() - undisturbedBytes) / undisturbedBytes);
+    }
+
+    private void reportBytes(Report report, double seconds, long linkBytes) throws IOException {
+        long trimmedBytes = departures.trimmedSnapshotBytes(gapMinutes);
+        report.put("link_mb", linkBytes / 1e6).put("times_trimmed_bytes", (double) linkBytes / trimmedBytes);
+        if (link.megabitsPerSecond() > 0) {
+            report.put("times_trimmed_seconds", seconds / (trimmedBytes * 8 / (link.megabitsPerSecond() * 1e6)));
+        }
+    }
+
+    /** The bytes between faults that spread ten of them over the transfer. */
+    private long spacing() {
+        return undisturbedBytes / (KILLS + 1);
+    }
+
+    private ReplicaProcess depot(Site site, String name, String... flags) throws IOException {
+        Duration retention = departures.copyDepotTo(site.folderOf(name));
+        List<String> all = new ArrayList<>(List.of(flags));
+        all.addAll(List.of("--log-retention", retention.toSeconds() + "s"));
+        return site.depotOn(depotCores, name, all.toArray(String[]::new));
+    }
+}

@@ -1,0 +1,107 @@
+package tideline.lab.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.fleet.Shape;
+import tideline.lab.workload.Workload;
+
+/** A train's return that meets a fault whenever so many more bytes have crossed, while the fleet's writes go on. */
+final class Interruptions {
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration GIVE_UP = Duration.ofHours(1);
+
+    /** @param received the counters of the train's last process */
+    record Outcome(int faults, double seconds, long linkBytes, JsonNode received) {}
+
+    private interface Fault {
+        void strike(int number) throws IOException, InterruptedException;
+    }
+
+    private final Site site;
+    private final ReplicaProcess depot;
+    private final Train train;
+    private final List<LinkProxy> links;
+    private final Clients fleet;
+    private Paced load;
+
+    Interruptions(Site site, ReplicaProcess depot, Shape link) throws IOException, InterruptedException {
+        this(site, depot, List.of(), link);
+    }
+
+    /** The train can also reach another depot. */
+    Interruptions(Site site, ReplicaProcess depot, ReplicaProcess other, Shape link)
+            throws IOException, InterruptedException {
+        this(site, depot, List.of(site.linkTo(other)), link);
+    }
+
+    private Interruptions(Site site, ReplicaProcess depot, List<LinkProxy> others, Shape link)
+            throws IOException, InterruptedException {
+        this.site = site;
+        this.depot = depot;
+        this.train = site.train(
+                depot,
+                others.stream()
+                        .map(each -> "--peer=" + ReplicaSpec.text(each.address()))
+                        .toArray(String[]::new));
+        this.links = Stream.concat(Stream.of(train.link()), others.stream()).toList();
+        this.fleet = new Clients(site, depot.api(), 1_000, Workload.WRITERS);
+        links.forEach(each -> each.shape(link));
+        site.startAll();
+        site.awaitPrepared();
+        this.load = fleet.writeAt(site.rate());
+    }
+
+    Outcome killTrain(int times, long everyBytes) throws IOException, InterruptedException {
+        return run(times, everyBytes, _ -> restart(train.replica()));
+    }
+
+    /** The fleet's writes stop for as long, since a write that got no answer could not be checked. */
+    Outcome killDepot(int times, long everyBytes) throws IOException, InterruptedException {
+        return run(times, everyBytes, _ -> {
+            load.close();
+            restart(depot);
+            load = fleet.writeAt(site.rate());
+        });
+    }
+
+    /** The train loses one depot just as it comes within reach of the other. */
+    Outcome changeDepot(int mostTimes, long everyBytes) throws IOException, InterruptedException {
+        return run(mostTimes, everyBytes, number -> {
+            LinkProxy lost = links.get(number % links.size());
+            lost.cut();
+            lost.reset();
+            links.get((number + 1) % links.size()).heal();
+        });
+    }
+
+    private Outcome run(int mostFaults, long everyBytes, Fault fault) throws IOException, InterruptedException {
+        Stopwatch watch = new Stopwatch();
+        train.link().heal();
+        for (int faults = 0; ; Thread.sleep(POLL)) {
+            JsonNode status = train.api().status();
+            long bytes = links.stream().mapToLong(LinkProxy::bytes).sum();
+            if (status.path("state").asText().equals("current")) {
+                Outcome outcome = new Outcome(faults, watch.seconds(), bytes, status.path("received"));
+                site.expected().checkEndOfHistory(train.api());
+                load.close();
+                return outcome;
+            }
+            WrongResult.unless(watch.seconds() < GIVE_UP.toSeconds(), "%s never became current", status);
+            Progress.update("%,d bytes have crossed, with %d faults", bytes, faults);
+            if (faults < mostFaults && bytes >= (faults + 1) * everyBytes) {
+                fault.strike(faults++);
+            }
+        }
+    }
+
+    private static void restart(ReplicaProcess replica) throws IOException, InterruptedException {
+        replica.kill();
+        replica.start();
+    }
+}
