@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import tideline.lab.fleet.Direction;
+import tideline.lab.fleet.LinkProxy;
 
 /**
  * One train's way from a restored link to {@code current}.
@@ -22,12 +23,12 @@ record Arrival(
 
     private static final Duration GIVE_UP = Duration.ofHours(1);
 
-    /** Restores the link and watches. The train's word that it is current is tested at once. */
-    static Arrival watch(Site site, Train train, Duration poll) throws IOException, InterruptedException {
+    /** Restores its links and watches. The train's word that it is current is tested at once. */
+    static Arrival watch(Expected expected, Train train, Duration poll) throws IOException, InterruptedException {
         Meter meter = new Meter(train.replica());
         long bytesBefore = train.linkBytes();
         Stopwatch watch = new Stopwatch();
-        train.link().heal();
+        train.links().forEach(LinkProxy::heal);
         double firstWriteSeconds = Double.NaN;
         Inflow inflow = new Inflow();
         while (true) {
@@ -36,14 +37,14 @@ record Arrival(
             long writes = received.path("writes").asLong();
             long bytes = train.linkBytes() - bytesBefore;
             double seconds = watch.seconds();
-            inflow.note(seconds, train.link().bytes(Direction.BACK), writes);
+            inflow.note(seconds, train.linkBytes(Direction.BACK), writes);
             if (writes > 0 && Double.isNaN(firstWriteSeconds)) {
                 firstWriteSeconds = seconds;
             }
             String state = status.path("state").asText();
             if (state.equals("current")) {
                 double cpuSeconds = meter.cpuSeconds();
-                site.expected().checkEndOfHistory(train.api());
+                expected.checkEndOfHistory(train.api());
                 return new Arrival(
                         seconds, firstWriteSeconds, bytes, inflow, received, cpuSeconds, meter.peakMegabytes());
             }

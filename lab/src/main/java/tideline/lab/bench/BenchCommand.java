@@ -11,6 +11,9 @@ import picocli.CommandLine.Command;
         subcommands = {
             CatchUpBench.class,
             GapsBench.class,
+            HistoryCommand.class,
+            EveningCommand.class,
+            EveningReportCommand.class,
             VerdictsBench.class,
             StormBench.class,
             RestartsBench.class,

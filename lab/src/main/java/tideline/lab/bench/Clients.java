@@ -21,6 +21,7 @@ import tideline.record.Key;
 /** The applications on one replica. What they write is noted in the site's {@link Expected}. Thread-safe. */
 final class Clients {
     private static final int BATCHES_PER_SECOND = 100;
+    private static final int BACKLOG_BATCH = 500;
 
     interface Sender {
         Answer send(String method, String path, byte[] json) throws IOException, InterruptedException;
@@ -33,13 +34,17 @@ final class Clients {
 
     /** @param group tells these writers from those of other replicas, and from those of the prepared history */
     Clients(Site site, Api api, int group, int writerCount) {
+        this(site.workload(), site.expected(), api, group, writerCount);
+    }
+
+    Clients(Workload workload, Expected expected, Api api, int group, int writerCount) {
         this.api = api;
-        this.expected = site.expected();
+        this.expected = expected;
         int first = (group + 1) * Workload.WRITERS;
         this.writers = IntStream.range(first, first + writerCount)
-                .mapToObj(site.workload()::writer)
+                .mapToObj(workload::writer)
                 .toList();
-        this.random = new SplittableRandom(site.workload().seed() + group);
+        this.random = new SplittableRandom(workload.seed() + group);
     }
 
     static String pathOf(Key key) {
@@ -50,6 +55,19 @@ final class Clients {
     Paced writeAt(int writesPerSecond) {
         int batch = Math.max(1, writesPerSecond / BATCHES_PER_SECOND);
         return new Paced((double) writesPerSecond / batch, () -> () -> send(next(batch)));
+    }
+
+    /** Makes so many writes as fast as the replica takes them. */
+    void sendBacklog(long writes) throws IOException, InterruptedException {
+        for (long left = writes; left > 0; left -= BACKLOG_BATCH) {
+            send(next((int) Math.min(left, BACKLOG_BATCH)));
+        }
+    }
+
+    /** A peer takes a writer's writes in order, so once it has a new one it has the backlog. NaN if that took too long. */
+    double timeUntilSafe() throws IOException, InterruptedException {
+        Stopwatch watch = new Stopwatch();
+        return send(next(1).getFirst(), "&wait_for=peer&timeout=100s") == 200 ? watch.seconds() : Double.NaN;
     }
 
     synchronized List<Edit> next(int count) {

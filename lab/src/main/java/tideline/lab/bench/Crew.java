@@ -18,10 +18,10 @@ final class Crew implements AutoCloseable {
     private final Paced writes;
     private final Paced reads;
 
-    Crew(Site site, Clients clients) {
-        this.workload = site.workload();
+    Crew(Workload workload, int fleetRate, Clients clients) {
+        this.workload = workload;
         this.clients = clients;
-        int perSecond = Math.min(CALLS_PER_SECOND, site.rate());
+        int perSecond = Math.min(CALLS_PER_SECOND, fleetRate);
         this.writes = new Paced(perSecond, () -> () -> clients.send(nextEdit(writeCount), ""));
         this.reads = new Paced(
                 perSecond, () -> () -> clients.read(nextEdit(readCount).key()));

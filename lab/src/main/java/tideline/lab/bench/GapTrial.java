@@ -53,12 +53,14 @@ final class GapTrial {
         switch (kind) {
             case PLAIN -> undisturbedBytes = undisturbed(site, depot, report).linkBytes();
             case EXACT -> exact(site, depot, report);
-            case KILL_TRAIN -> reportTo(report, new Interruptions(site, depot, link).killTrain(KILLS, spacing()));
-            case KILL_DEPOT -> reportTo(report, new Interruptions(site, depot, link).killDepot(KILLS, spacing()));
+            case KILL_TRAIN ->
+                reportTo(report, new Interruptions(site, List.of(depot), link).killTrain(KILLS, spacing()));
+            case KILL_DEPOT ->
+                reportTo(report, new Interruptions(site, List.of(depot), link).killDepot(KILLS, spacing()));
             case CHANGE_DEPOT -> {
                 ReplicaProcess other = depot(
                         site, "depot-1", "--peer", ReplicaSpec.text(depot.spec().link()));
-                Interruptions moving = new Interruptions(site, depot, other, link);
+                Interruptions moving = new Interruptions(site, List.of(depot, other), link);
                 reportTo(report, moving.changeDepot(MOST_CHANGES_OF_DEPOT, spacing()));
             }
         }

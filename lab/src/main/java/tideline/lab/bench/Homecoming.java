@@ -15,7 +15,6 @@ import tideline.lab.workload.Workload;
 /** Trains return to a prepared depot, all at once, while it takes the fleet's writes and their own clients work. */
 final class Homecoming {
     private static final Duration WARM_UP = Duration.ofSeconds(4);
-    private static final int OFFLINE_BATCH = 500;
 
     /** Something else that happens from the moment the links are restored. The run waits for it too. */
     interface Meanwhile {
@@ -57,11 +56,7 @@ final class Homecoming {
     /** Has each train make as many writes as one of the busiest writers would have while the fleet made so many. */
     void writeOffline(long fleetWrites, Report report) throws IOException, InterruptedException {
         long each = Math.round(fleetWrites * Workload.shareOf(0, Workload.WRITERS));
-        Parallel.forEach(crews, crew -> {
-            for (long left = each; left > 0; left -= OFFLINE_BATCH) {
-                crew.send(crew.next((int) Math.min(left, OFFLINE_BATCH)));
-            }
-        });
+        Parallel.forEach(crews, crew -> crew.sendBacklog(each));
         report.put("own_backlog", each);
     }
 
@@ -72,7 +67,7 @@ final class Homecoming {
         try (Paced fleet = new Clients(
                                 site, depot.api(), 1_000 + trains.getFirst().number(), Workload.WRITERS)
                         .writeAt(site.rate());
-                Crew crew = new Crew(site, crews.getFirst())) {
+                Crew crew = new Crew(site.workload(), site.rate(), crews.getFirst())) {
             Thread.sleep(WARM_UP);
             fleet.latencies().reset();
             crew.startTiming();
@@ -139,13 +134,13 @@ final class Homecoming {
         truncatedBefore = depotOldestTicks();
         Duration poll = Duration.ofMillis(trains.size() == 1 ? 20 : 100);
         Meter meter = new Meter(depot);
-        Future<Double> safe = Parallel.start(this::timeUntilSafe);
+        Future<Double> safe = Parallel.start(crews.getFirst()::timeUntilSafe);
         Future<Boolean> other = Parallel.start(() -> {
             meanwhile.run();
             return true;
         });
         arrivals = Parallel.map(trains, train -> {
-            Arrival arrival = Arrival.watch(site, train, poll);
+            Arrival arrival = Arrival.watch(site.expected(), train, poll);
             if (train.equals(trains.getFirst())) {
                 onFirstTrainCurrent.run();
             }
@@ -166,12 +161,5 @@ final class Homecoming {
                 .valueStream()
                 .mapToLong(tag -> Long.parseLong(tag.asText().replaceFirst(".*:", "")))
                 .sum();
-    }
-
-    /** A peer takes a writer's writes in order, so once it has a new one it has the backlog. NaN if that took too long. */
-    private double timeUntilSafe() throws IOException, InterruptedException {
-        Stopwatch watch = new Stopwatch();
-        Clients crew = crews.getFirst();
-        return crew.send(crew.next(1).getFirst(), "&wait_for=peer&timeout=100s") == 200 ? watch.seconds() : Double.NaN;
     }
 }

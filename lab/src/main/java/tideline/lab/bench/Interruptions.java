@@ -4,10 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
-import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.fleet.Shape;
 import tideline.lab.workload.Workload;
 
@@ -26,32 +24,16 @@ final class Interruptions {
     private final Site site;
     private final ReplicaProcess depot;
     private final Train train;
-    private final List<LinkProxy> links;
     private final Clients fleet;
     private Paced load;
 
-    Interruptions(Site site, ReplicaProcess depot, Shape link) throws IOException, InterruptedException {
-        this(site, depot, List.of(), link);
-    }
-
-    /** The train can also reach another depot. */
-    Interruptions(Site site, ReplicaProcess depot, ReplicaProcess other, Shape link)
-            throws IOException, InterruptedException {
-        this(site, depot, List.of(site.linkTo(other)), link);
-    }
-
-    private Interruptions(Site site, ReplicaProcess depot, List<LinkProxy> others, Shape link)
-            throws IOException, InterruptedException {
+    /** @param depots the train returns to the first, which takes the fleet's writes */
+    Interruptions(Site site, List<ReplicaProcess> depots, Shape link) throws IOException, InterruptedException {
         this.site = site;
-        this.depot = depot;
-        this.train = site.train(
-                depot,
-                others.stream()
-                        .map(each -> "--peer=" + ReplicaSpec.text(each.address()))
-                        .toArray(String[]::new));
-        this.links = Stream.concat(Stream.of(train.link()), others.stream()).toList();
+        this.depot = depots.getFirst();
+        this.train = site.train(depots);
         this.fleet = new Clients(site, depot.api(), 1_000, Workload.WRITERS);
-        links.forEach(each -> each.shape(link));
+        train.links().forEach(each -> each.shape(link));
         site.startAll();
         site.awaitPrepared();
         this.load = fleet.writeAt(site.rate());
@@ -73,6 +55,7 @@ final class Interruptions {
     /** The train loses one depot just as it comes within reach of the other. */
     Outcome changeDepot(int mostTimes, long everyBytes) throws IOException, InterruptedException {
         return run(mostTimes, everyBytes, number -> {
+            List<LinkProxy> links = train.links();
             LinkProxy lost = links.get(number % links.size());
             lost.cut();
             lost.reset();
@@ -85,7 +68,7 @@ final class Interruptions {
         train.link().heal();
         for (int faults = 0; ; Thread.sleep(POLL)) {
             JsonNode status = train.api().status();
-            long bytes = links.stream().mapToLong(LinkProxy::bytes).sum();
+            long bytes = train.linkBytes();
             if (status.path("state").asText().equals("current")) {
                 Outcome outcome = new Outcome(faults, watch.seconds(), bytes, status.path("received"));
                 site.expected().checkEndOfHistory(train.api());

@@ -11,6 +11,14 @@ final class LinkOptions {
     @Option(names = "--round-trip", description = "Each link's round trip, in milliseconds.")
     private int roundTripMillis;
 
+    LinkOptions() {}
+
+    /** With other defaults. */
+    LinkOptions(double megabitsPerSecond, int roundTripMillis) {
+        this.megabitsPerSecond = megabitsPerSecond;
+        this.roundTripMillis = roundTripMillis;
+    }
+
     Shape shape() {
         return new Shape(megabitsPerSecond, roundTripMillis);
     }

@@ -30,6 +30,7 @@ final class PreparedFolder implements AutoCloseable {
 
     private static final LogLimits KEEP_ALL = LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE);
 
+    private final Path path;
     private final DataFolder folder;
     private final Lineage lineage;
     private final Log log;
@@ -40,6 +41,7 @@ final class PreparedFolder implements AutoCloseable {
     private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
 
     PreparedFolder(Path path, String name, Lineage lineage) throws IOException {
+        this.path = path;
         this.folder = claim(path, name);
         this.lineage = lineage;
         this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
@@ -80,10 +82,7 @@ final class PreparedFolder implements AutoCloseable {
     void copyTo(List<Path> others) throws IOException, InterruptedException {
         flush();
         store.close();
-        Parallel.forEach(
-                others,
-                other -> copy(
-                        folder.log().getParent(), other, other.getFileName().toString()));
+        Parallel.forEach(others, other -> copy(path, other, other.getFileName().toString()));
         store = RocksStore.open(folder.store(), lineage);
     }
 
@@ -116,7 +115,7 @@ final class PreparedFolder implements AutoCloseable {
                         .toList();
             }
             Path open = segments.getLast();
-            share(open.getParent(), copy.log(), file -> file.toString().endsWith(".log") && !file.equals(open));
+            share(source.resolve("log"), copy.log(), file -> file.toString().endsWith(".log") && !file.equals(open));
             share(source.resolve("store"), copy.store(), file -> file.toString().endsWith(".sst"));
         }
     }

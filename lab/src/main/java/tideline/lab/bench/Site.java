@@ -105,22 +105,19 @@ final class Site implements AutoCloseable {
         return add(spec(name, Role.DEPOT).withFlags(flags).withCores(Cores.ofDepot(replicas.size(), cores)));
     }
 
-    /** A link to a depot, which is cut. */
-    LinkProxy linkTo(ReplicaProcess depot) throws IOException {
-        LinkProxy link = LinkProxy.to(depot.spec().link());
-        links.add(link);
-        link.cut();
-        return link;
-    }
-
     /** The next train by number. It is not yet started, and its link is cut. */
     Train train(ReplicaProcess depot, String... flags) throws IOException {
-        return trainOn(coresOfTrain(trains), depot, flags);
+        return trainOn(coresOfTrain(trains), List.of(depot), flags);
+    }
+
+    /** The same, with a link to each of several depots. */
+    Train train(List<ReplicaProcess> depots) throws IOException {
+        return trainOn(coresOfTrain(trains), depots);
     }
 
     /** As {@link #train}, but on the cores that no other train uses, where a storm of them cannot starve it. */
     Train trainBesideDepot(ReplicaProcess depot) throws IOException {
-        return trainOn(Cores.ofDepot(0, options.trainCores), depot);
+        return trainOn(Cores.ofDepot(0, options.trainCores), List.of(depot));
     }
 
     List<ReplicaProcess> replicas() {
@@ -180,11 +177,17 @@ final class Site implements AutoCloseable {
         }
     }
 
-    private Train trainOn(String cores, ReplicaProcess depot, String... flags) throws IOException {
+    private Train trainOn(String cores, List<ReplicaProcess> depots, String... flags) throws IOException {
         int number = trains++;
-        LinkProxy link = linkTo(depot);
-        ReplicaSpec spec = spec(Train.nameOf(number), Role.TRAIN).withPeers(List.of(link.address()));
-        return new Train(number, add(spec.withFlags(flags).withCores(cores)), link);
+        List<LinkProxy> own = new ArrayList<>();
+        for (ReplicaProcess depot : depots) {
+            own.add(LinkProxy.to(depot.spec().link()));
+        }
+        links.addAll(own);
+        own.forEach(LinkProxy::cut);
+        ReplicaSpec spec = spec(Train.nameOf(number), Role.TRAIN)
+                .withPeers(own.stream().map(LinkProxy::address).toList());
+        return new Train(number, add(spec.withFlags(flags).withCores(cores)), own);
     }
 
     private ReplicaSpec spec(String name, Role role) throws IOException {

@@ -1,11 +1,13 @@
 package tideline.lab.bench;
 
+import java.util.List;
 import tideline.lab.fleet.Api;
+import tideline.lab.fleet.Direction;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 
-/** A train's replica, and its link to its depot. */
-record Train(int number, ReplicaProcess replica, LinkProxy link) {
+/** A train's replica, and its links to its depots in order of preference. */
+record Train(int number, ReplicaProcess replica, List<LinkProxy> links) {
     static String nameOf(int number) {
         return "train-" + number;
     }
@@ -14,8 +16,17 @@ record Train(int number, ReplicaProcess replica, LinkProxy link) {
         return replica.api();
     }
 
+    /** To the depot that it prefers. */
+    LinkProxy link() {
+        return links.getFirst();
+    }
+
     /** Both ways, with TLS and handshakes. */
     long linkBytes() {
-        return link.bytes();
+        return linkBytes(Direction.OUT) + linkBytes(Direction.BACK);
+    }
+
+    long linkBytes(Direction direction) {
+        return links.stream().mapToLong(link -> link.bytes(direction)).sum();
     }
 }

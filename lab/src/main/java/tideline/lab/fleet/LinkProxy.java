@@ -69,11 +69,6 @@ public final class LinkProxy implements AutoCloseable {
         return lane(direction).deliveredBytes();
     }
 
-    /** The same, both ways. */
-    public long bytes() {
-        return out.deliveredBytes() + back.deliveredBytes();
-    }
-
     @Override
     public void close() throws IOException {
         listener.close();
