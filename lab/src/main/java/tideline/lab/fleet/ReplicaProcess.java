@@ -26,8 +26,8 @@ public final class ReplicaProcess implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> LIVE.forEach(Process::destroyForcibly)));
     }
 
-    private final ReplicaSpec spec;
     private final Api api;
+    private volatile ReplicaSpec spec;
     private volatile @Nullable Process process;
 
     public ReplicaProcess(ReplicaSpec spec) {
@@ -104,6 +104,13 @@ public final class ReplicaProcess implements AutoCloseable {
     public void restore() throws IOException {
         requireDown();
         Folders.copy(backup(), spec.data());
+    }
+
+    /** Makes a replica that is down start next with another release's {@code bin/tideline}. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time commands it.
+    public void runWith(Path launcher) {
+        requireDown();
+        spec = spec.withLauncher(launcher);
     }
 
     public ProcessHandle handle() throws IOException {

@@ -25,6 +25,8 @@ import tideline.lab.rig.history.Entry.Run;
 import tideline.lab.rig.history.History;
 import tideline.lab.rig.host.Host;
 import tideline.lab.rig.host.Placement;
+import tideline.lab.rig.host.Releases;
+import tideline.lab.rig.scenario.Action;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.rig.scenario.ScenarioText;
 
@@ -76,6 +78,10 @@ public final class RigCommand implements Callable<Integer> {
     @Option(names = "--launcher", description = "The bin/tideline of another checkout, to run the replicas with.")
     Path launcher = ReplicaSpec.ownLauncher();
 
+    @Option(names = "--previous", description = "The bin/tideline of the release that a scenario upgrades from.")
+    @Nullable
+    Path previous;
+
     @ArgGroup(exclusive = false, heading = "On several machines:%n")
     @Nullable
     Shared shared;
@@ -100,11 +106,21 @@ public final class RigCommand implements Callable<Integer> {
         return shared == null ? runAlone(scenario, run, folder) : runShare(scenario, run, folder, shared);
     }
 
+    private Releases releases(Scenario scenario) {
+        if (scenario.steps().stream().anyMatch(step -> step.action() == Action.UPGRADE) != (previous != null)) {
+            throw new IllegalArgumentException("give --previous for a scenario with upgrades, and for no other");
+        }
+        return new Releases(Objects.requireNonNullElse(previous, launcher), launcher);
+    }
+
     private int runAlone(Scenario scenario, LongFunction<Run> run, Path folder)
             throws IOException, InterruptedException {
         int firstPort = Ports.freeBlock(2 * scenario.layout().replicas().size());
-        try (Host host =
-                new Host(scenario, new Placement(List.of("127.0.0.1"), 0, firstPort, folder, launcher), out, console)) {
+        try (Host host = new Host(
+                scenario,
+                new Placement(List.of("127.0.0.1"), 0, firstPort, folder, releases(scenario)),
+                out,
+                console)) {
             host.runAlone(run);
         }
         int exitCode = ReportCommand.report(History.read(List.of(out)), out, console);
@@ -118,7 +134,7 @@ public final class RigCommand implements Callable<Integer> {
 
     private int runShare(Scenario scenario, LongFunction<Run> run, Path folder, Shared shared)
             throws IOException, InterruptedException {
-        Placement placement = new Placement(shared.hosts, shared.index, shared.firstPort, folder, launcher);
+        Placement placement = new Placement(shared.hosts, shared.index, shared.firstPort, folder, releases(scenario));
         try (Host host = new Host(scenario, placement, out, console)) {
             host.runWithOthers(run.apply(shared.startEpochSeconds * 1000));
         }

@@ -10,12 +10,14 @@ import tideline.lab.rig.scenario.Action;
 final class Member implements AutoCloseable {
     private final ReplicaProcess process;
     private final List<Wire> wires;
+    private final Releases releases;
     private volatile boolean up;
     private volatile int starts;
 
-    Member(ReplicaProcess process, List<Wire> wires) {
+    Member(ReplicaProcess process, List<Wire> wires, Releases releases) {
         this.process = process;
         this.wires = wires;
+        this.releases = releases;
     }
 
     String name() {
@@ -60,6 +62,8 @@ final class Member implements AutoCloseable {
             case WIPE -> process.wipe();
             case BACKUP -> process.backUp();
             case RESTORE -> process.restore();
+            case UPGRADE -> process.runWith(releases.tested());
+            case DOWNGRADE -> process.runWith(releases.previous());
             case CUT, DEAFEN, MUTE, HEAL, RESET, SHAPE -> throw new IllegalArgumentException(action + " is for links");
         }
     }

@@ -22,9 +22,8 @@ import tideline.sync.Role;
  * @param hosts the name or address of every host
  * @param index which of them this is, from 0
  * @param data the folder for this host's replicas
- * @param launcher the {@code bin/tideline} that runs them
  */
-public record Placement(List<String> hosts, int index, int firstPort, Path data, Path launcher) {
+public record Placement(List<String> hosts, int index, int firstPort, Path data, Releases releases) {
     public Placement {
         Objects.checkIndex(index, hosts.size());
     }
@@ -50,7 +49,7 @@ public record Placement(List<String> hosts, int index, int firstPort, Path data,
                 wires.add(new Wire(name, peer, LinkProxy.to(Objects.requireNonNull(addresses.get(peer)))));
             }
             int port = Objects.requireNonNull(addresses.get(name)).getPort();
-            members.add(new Member(new ReplicaProcess(spec(name, port, wires, scenario)), wires));
+            members.add(new Member(new ReplicaProcess(spec(name, port, wires, scenario)), wires, releases));
         }
         return members;
     }
@@ -60,7 +59,7 @@ public record Placement(List<String> hosts, int index, int firstPort, Path data,
                 hosts.size() == 1 ? ReplicaSpec.loopback(port) : new InetSocketAddress("0.0.0.0", port);
         ReplicaSpec spec = ReplicaSpec.at(
                         name, Layout.role(name), data.resolve(name), ReplicaSpec.loopback(port + 1), link)
-                .withLauncher(launcher)
+                .withLauncher(releases.previous())
                 .withPeers(wires.stream().map(wire -> wire.proxy().address()).toList())
                 .withFlags(scenario.serveFlags().toArray(String[]::new))
                 .withJavaOptions(scenario.javaOptions().toArray(String[]::new));

@@ -56,7 +56,7 @@ final class Wire {
             case DEAFEN -> hearing.add(cause);
             case RESET -> proxy.reset();
             case SHAPE -> proxy.shape(step.shape());
-            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE ->
+            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE, DOWNGRADE ->
                 throw new IllegalArgumentException(step.toString());
         }
         proxy.setCut(Direction.OUT, !outCutBy.isEmpty());

@@ -18,12 +18,16 @@ public enum Action {
     RESUME,
     WIPE,
     BACKUP,
-    RESTORE;
+    RESTORE,
+    /** From its next start, the replica runs the release under test. */
+    UPGRADE,
+    /** From its next start, it runs the previous release again. */
+    DOWNGRADE;
 
     public boolean actsOnLinks() {
         return switch (this) {
             case CUT, DEAFEN, MUTE, HEAL, RESET, SHAPE -> true;
-            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE -> false;
+            case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE, DOWNGRADE -> false;
         };
     }
 }
