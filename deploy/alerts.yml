@@ -58,6 +58,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} dropped log that a catch-up still needed. Give its log more room."
 
+      - alert: TidelinePeerTooOld
+        expr: >-
+          tideline_peer_version < ignoring(peer) group_left tideline_min_peer_version
+          unless on (peer) tideline_peer_version >= ignoring(peer) group_left tideline_link_version
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.peer }} gets no writes from {{ $labels.instance }} until it is upgraded. Its own still arrive."
+
+      # The release that speaks version 2 has no such metric, so it shows by its absence.
+      - alert: TidelineDepotsOnDifferentVersions
+        expr: >-
+          count(count_values("version", tideline_link_version{role="depot"})) > 1
+          or count(tideline_link_version{role="depot"}) < count(tideline_disk_full{role="depot"})
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: "An upgrade of the depots was left unfinished; see 'Rolling upgrades'."
+
       - alert: TidelineClockAhead
         expr: max(tideline_stamps_ahead_seconds) > 60
         for: 5m

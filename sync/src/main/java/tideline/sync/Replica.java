@@ -156,6 +156,8 @@ public final class Replica {
                 source.confirmations().unsentWrites(),
                 Math.max(0, Stamps.millis(counters.highestStampReceived) - wallMillis),
                 sink.committer().isDiskFull(),
+                context.settings().linkVersion(),
+                context.settings().minPeerVersion(),
                 counters.received(),
                 counters.sent(),
                 new Status.LogSize(

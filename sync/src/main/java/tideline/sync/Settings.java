@@ -11,6 +11,7 @@ import tideline.sync.wire.Versions;
  * @param peers addresses of depots, in order of preference
  * @param fleet the fleet's name, if an operator gave one
  * @param linkVersion the newest version of the protocol that it offers. The simulator lowers it, to play an old release.
+ * @param minPeerVersion a peer that speaks only older versions is sent no writes, though its own are taken
  */
 public record Settings(
         String name,
@@ -19,12 +20,17 @@ public record Settings(
         List<String> peers,
         @Nullable String fleet,
         Tuning tuning,
-        int linkVersion) {
+        int linkVersion,
+        int minPeerVersion) {
     public Settings(String name, Role role, @Nullable String address, List<String> peers, @Nullable String fleet) {
-        this(name, role, address, peers, fleet, Tuning.DEFAULT, Versions.NEWEST);
+        this(name, role, address, peers, fleet, Tuning.DEFAULT, Versions.NEWEST, Versions.OLDEST);
     }
 
     public Settings withLinkVersion(int version) {
-        return new Settings(name, role, address, peers, fleet, tuning, version);
+        return new Settings(name, role, address, peers, fleet, tuning, version, minPeerVersion);
+    }
+
+    public Settings withMinPeerVersion(int version) {
+        return new Settings(name, role, address, peers, fleet, tuning, linkVersion, version);
     }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param depotCutOff whether a train's depot has peers and can reach none of them
  * @param unsentWrites this replica's writes that no peer has confirmed
  * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
+ * @param linkVersion the newest version of the protocol that it speaks
+ * @param minPeerVersion the oldest that it serves
  * @param absent on a depot, peers that have been linked since the process started, and are not now
  */
 public record Status(
@@ -22,6 +24,8 @@ public record Status(
         long unsentWrites,
         long stampsAheadMillis,
         boolean diskFull,
+        int linkVersion,
+        int minPeerVersion,
         Received received,
         Sent sent,
         LogSize log,
@@ -41,6 +45,7 @@ public record Status(
      * A link that is up, or a configured peer that has none. The unprefixed figures are for what this replica receives.
      *
      * @param peer its name, or its address if it has never answered
+     * @param version of the protocol, as the two ends agreed
      * @param streaming false for a link between depots that is only standing by
      * @param verdict the last that the peer gave this replica
      * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
@@ -51,6 +56,7 @@ public record Status(
             String peer,
             @Nullable Role role,
             boolean up,
+            @Nullable Integer version,
             boolean streaming,
             @Nullable State peerState,
             @Nullable String verdict,
@@ -66,10 +72,13 @@ public record Status(
             @Nullable String downReason) {
 
         public static Link down(String peer, @Nullable String reason) {
-            return new Link(peer, null, false, false, null, null, 0, null, null, 0, null, 0, null, 0, 0, reason);
+            return new Link(peer, null, false, null, false, null, null, 0, null, null, 0, null, 0, null, 0, 0, reason);
         }
     }
 
-    /** @param secondsUntilSnapshot roughly, until the log no longer covers its gap; 0 if already so */
-    public record Absent(String peer, Role role, long silentSeconds, long secondsUntilSnapshot) {}
+    /**
+     * @param version of its last link
+     * @param secondsUntilSnapshot roughly, until the log no longer covers its gap; 0 if already so
+     */
+    public record Absent(String peer, Role role, int version, long silentSeconds, long secondsUntilSnapshot) {}
 }

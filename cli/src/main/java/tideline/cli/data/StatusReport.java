@@ -99,8 +99,9 @@ final class StatusReport {
         if (!link.path("up").asBoolean()) {
             return "no link: " + link.path("down_reason").asText("none tried yet");
         }
-        return "linked, %s; it lacks %s"
-                .formatted(text(link, "peer_state"), writes(number(link, "peer_missing_writes")));
+        return "linked at version %d, %s; it lacks %s"
+                .formatted(
+                        number(link, "version"), text(link, "peer_state"), writes(number(link, "peer_missing_writes")));
     }
 
     private static String absence(JsonNode peer) {

@@ -24,6 +24,7 @@ import tideline.server.Units;
 import tideline.server.net.Address;
 import tideline.sync.Role;
 import tideline.sync.Settings;
+import tideline.sync.wire.Versions;
 
 /** {@code tideline serve}. */
 @Command(
@@ -66,6 +67,12 @@ public final class ServeCommand implements Callable<Integer> {
     @Option(names = "--fleet", paramLabel = "NAME", description = "Refuses the replicas of any other fleet.")
     @Nullable
     String fleet;
+
+    @Option(
+            names = "--min-peer-version",
+            paramLabel = "N",
+            description = "Takes writes from peers of an older link version, but sends them none.")
+    int minPeerVersion = Versions.OLDEST;
 
     @Option(names = "--log-retention", paramLabel = "TIME", description = "At least 10s (default: 6h).")
     String logRetention = "6h";
@@ -134,6 +141,10 @@ public final class ServeCommand implements Callable<Integer> {
         if (maxBytes == 0) {
             throw new ParameterException(command.commandLine(), "--log-max-size must be more than 0");
         }
+        if (minPeerVersion > Versions.NEWEST) {
+            throw new ParameterException(
+                    command.commandLine(), "--min-peer-version must be at most " + Versions.NEWEST);
+        }
         String listenOn = listen == null && role == Role.DEPOT ? "127.0.0.1:7500" : listen;
         Address address = listenOn == null ? null : parse("--listen", listenOn, Address::parse);
         return new Config(
@@ -148,14 +159,16 @@ public final class ServeCommand implements Callable<Integer> {
 
     private Settings settings(@Nullable Address address) {
         return new Settings(
-                parse("--name", name, text -> Names.require("replica", text)),
-                role,
-                address == null ? null : address.toString(),
-                peers.stream()
-                        .map(peer -> parse("--peer", peer, Address::parse).toString())
-                        .distinct()
-                        .toList(),
-                fleet == null ? null : parse("--fleet", fleet, text -> Names.require("fleet", text)));
+                        parse("--name", name, text -> Names.require("replica", text)),
+                        role,
+                        address == null ? null : address.toString(),
+                        peers.stream()
+                                .map(peer ->
+                                        parse("--peer", peer, Address::parse).toString())
+                                .distinct()
+                                .toList(),
+                        fleet == null ? null : parse("--fleet", fleet, text -> Names.require("fleet", text)))
+                .withMinPeerVersion(minPeerVersion);
     }
 
     private <T> T parse(String flag, String text, Function<String, T> parser) {

@@ -88,11 +88,13 @@ final class Fleet {
     }
 
     Machine addDepot(String name, String... peers) {
-        return add(new Settings(name, Role.DEPOT, name, List.of(peers), fleetName, tuning, linkVersion));
+        return add(
+                new Settings(name, Role.DEPOT, name, List.of(peers), fleetName, tuning, linkVersion, Versions.OLDEST));
     }
 
     Machine addTrain(String name, String... depots) {
-        return add(new Settings(name, Role.TRAIN, name, List.of(depots), fleetName, tuning, linkVersion));
+        return add(
+                new Settings(name, Role.TRAIN, name, List.of(depots), fleetName, tuning, linkVersion, Versions.OLDEST));
     }
 
     /** A replica on an empty disk, which starts once time does.  */

@@ -69,8 +69,12 @@ final class Machine implements VirtualLoop.Hardware {
 
     /** Restarts the replica as a release that speaks up to this version of the protocol. */
     void restartSpeaking(int version) {
+        restartWith(settings.withLinkVersion(version));
+    }
+
+    void restartWith(Settings changed) {
         kill();
-        settings = settings.withLinkVersion(version);
+        settings = changed;
         start();
     }
 

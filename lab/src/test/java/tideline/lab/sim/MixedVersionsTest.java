@@ -1,11 +1,14 @@
 package tideline.lab.sim;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.sync.Event;
+import tideline.sync.State;
 
 class MixedVersionsTest extends Script {
     @RepeatedTest(1)
@@ -31,5 +34,40 @@ class MixedVersionsTest extends Script {
             int lower = Math.min(versions[0], versions[1]);
             assertEquals(Map.of(depot, lower, train, lower), agreed);
         }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatIsTooOldToBeServedIsToldWhyAndItsWritesStillArrive() {
+        Map<Machine, String> reasons = new HashMap<>();
+        fleet.listen((machine, event) -> {
+            if (event instanceof Event.Refused refused) {
+                reasons.put(machine, refused.reason());
+            }
+        });
+        Machine depot = fleet.addDepot("depot-1");
+        fleet.speak(2);
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        Runnable leaveTunnel = fleet.network().isolate(train);
+        depot.restartWith(depot.settings().withMinPeerVersion(3));
+        save(depot, 1);
+        keepWriting(train);
+        fleet.runFor(Duration.ofSeconds(20));
+        fleet.network().setUsualRoute(Route.slow(5));
+        leaveTunnel.run();
+
+        fleet.runUntil(() -> reasons.containsKey(train));
+        keepWriting();
+        runUntilCaughtUp(depot);
+        fleet.runUntil(() -> train.status().unsentWrites() == 0);
+
+        String why =
+                "depot-1 serves link version 3 and up, and train-1 speaks 2: upgrade it. Its writes are still taken";
+        assertEquals(Map.of(depot, why, train, "it says: " + why), reasons);
+        assertEquals(0, train.status().received().writes());
+        assertNotEquals(State.CURRENT, train.state());
+
+        train.restartSpeaking(3);
+        finish();
     }
 }

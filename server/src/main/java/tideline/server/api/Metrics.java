@@ -43,6 +43,7 @@ public final class Metrics {
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         traffic(status, out);
         peers(status, out);
+        versions(status, out);
         latencies.writeTo(out);
         process(out);
         return out.toString();
@@ -96,6 +97,20 @@ public final class Metrics {
         out.family("absent_seconds_until_snapshot", "gauge", "Until an absent peer falls off the log.");
         absent.forEach(
                 peer -> out.sample("absent_seconds_until_snapshot", "peer", peer.peer(), peer.secondsUntilSnapshot()));
+    }
+
+    private static void versions(Status status, Exposition out) {
+        out.gauge("link_version", "The newest version of the protocol that it speaks.", status.linkVersion());
+        out.gauge("min_peer_version", "The oldest that it serves.", status.minPeerVersion());
+        Map<String, Integer> versions = new TreeMap<>();
+        status.absent().forEach(peer -> versions.put(peer.peer(), peer.version()));
+        for (Status.Link link : status.links()) {
+            if (link.version() instanceof Integer version) {
+                versions.put(link.peer(), version);
+            }
+        }
+        out.family("peer_version", "gauge", "The version of the present or last link with a peer.");
+        versions.forEach((peer, version) -> out.sample("peer_version", "peer", peer, version));
     }
 
     private static void byPeer(

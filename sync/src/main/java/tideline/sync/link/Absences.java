@@ -12,7 +12,7 @@ final class Absences {
     private static final int MOST_KEPT = 10_000;
 
     /** @param hadAllMillis about when the first write that it lacks arrived here */
-    private record Absence(Role role, long heardMillis, long hadAllMillis) {}
+    private record Absence(Role role, int version, long heardMillis, long hadAllMillis) {}
 
     private final Context context;
     private final SequencedMap<String, Absence> byName = new LinkedHashMap<>();
@@ -23,7 +23,7 @@ final class Absences {
 
     void left(Link link, long undeliveredWrites) {
         long hadAllMillis = Math.min(link.heardMillis(), context.nowMillis() - reach().millisToLog(undeliveredWrites));
-        byName.putLast(link.name(), new Absence(link.role(), link.heardMillis(), hadAllMillis));
+        byName.putLast(link.name(), new Absence(link.role(), link.version(), link.heardMillis(), hadAllMillis));
         if (byName.size() > MOST_KEPT) {
             byName.pollFirstEntry();
         }
@@ -42,6 +42,7 @@ final class Absences {
                     return new Status.Absent(
                             entry.getKey(),
                             absence.role(),
+                            absence.version(),
                             (context.nowMillis() - absence.heardMillis()) / 1000,
                             reach.millisLeft(gapMillis) / 1000);
                 })

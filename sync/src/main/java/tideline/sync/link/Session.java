@@ -35,6 +35,7 @@ final class Session implements Inbound.Link {
     private final Inbound inbound;
     private final Outbound outbound;
     private final Tree.Tally tally = new Tree.Tally();
+    private final @Nullable Dismissal dismissal;
     private boolean wanted;
     private @Nullable Stance stanceSent;
     private long heartbeatSentMillis;
@@ -50,6 +51,7 @@ final class Session implements Inbound.Link {
         inbound = new Inbound(parts.sink(), link, this);
         outbound = new Outbound(parts.source(), link, common);
         outbound.suspend(parts.sink().installation().isMerging());
+        dismissal = Dismissal.of(link, received.newest(), context.settings());
         mapSent = sent;
         mapSentMillis = context.nowMillis();
         credit(received);
@@ -89,6 +91,7 @@ final class Session implements Inbound.Link {
 
     void on(Message message) {
         switch (message) {
+            case ToSource _ when dismissal != null -> {}
             case ToSource toSource -> outbound.on(toSource);
             case ToRequester toRequester -> inbound.on(toRequester);
             case Holding holding -> {
@@ -118,6 +121,11 @@ final class Session implements Inbound.Link {
     void pump() {
         inbound.pump(isStreaming());
         outbound.pump();
+        if (dismissal != null && dismissal.isDue(parts.logged())) {
+            // The map tells the peer that its writes are safe.
+            sendMap(true);
+            link.refuse(dismissal.reason());
+        }
     }
 
     /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
@@ -169,6 +177,7 @@ final class Session implements Inbound.Link {
                 link.name(),
                 link.role(),
                 true,
+                link.version(),
                 isStreaming(),
                 heartbeat == null ? null : heartbeat.stance().state(),
                 inbound.verdict() == null ? null : inbound.verdict().kind().toString(),

@@ -1,0 +1,32 @@
+package tideline.sync.link;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.sync.Settings;
+import tideline.sync.local.Held;
+import tideline.sync.wire.Peer;
+
+/**
+ * Why a peer is too old to be served, and what must be had from it before it is told so.
+ *
+ * <p>A refusal is the only way to tell version 2 anything, and it ends the link. But the peer may hold the only copy of
+ * some writes. So its requests go unanswered while those come in, and the refusal follows. It then dials again, with
+ * whatever it has written since.
+ *
+ * @param heldByPeer its map when the link came up, so that a peer which never stops writing is still told
+ */
+record Dismissal(String reason, ClockMap heldByPeer) {
+    /** Null if the peer can be served. */
+    static @Nullable Dismissal of(Peer peer, ClockMap heldByPeer, Settings settings) {
+        if (peer.version() >= settings.minPeerVersion()) {
+            return null;
+        }
+        String reason = "%s serves link version %d and up, and %s speaks %d: upgrade it. Its writes are still taken"
+                .formatted(settings.name(), settings.minPeerVersion(), peer.name(), peer.version());
+        return new Dismissal(reason, heldByPeer);
+    }
+
+    boolean isDue(Held logged) {
+        return logged.firstMissing(heldByPeer, 0) == heldByPeer.size();
+    }
+}
