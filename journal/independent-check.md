@@ -152,4 +152,7 @@ requester lacked 55 writes below the new cutoff, so no delta was possible. The c
 | `catch-up --aftermath` (c86b347) | **Flattered:** since 7999607 its wait for the compaction returned at once. Mended in eceb354. Without the flag, a train's CPU leaves out what it put off. |
 | `storm --crowd-dir`; bare sockets in `local-writes`; more handshakes and warm-up in `restarts` | Each can improve a figure with no change to a replica, so none compares with older figures. [storm.md](storm.md) says what changed. |
 
+Since then, three of these were tightened. The excuse is now [earned by each replica](simulator.md#what-it-does-not-see). `ChunkFuzzTest` compares every entry again, in any order.
+`BlocksTest` demands exactly the cut that the design makes, under 7 MiB, and of joined blocks too.
+
 The other changes add cases, or follow a signature. Waiting for idleness only once, and drawing a history on more threads, make nothing easier.

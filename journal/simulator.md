@@ -44,7 +44,7 @@ In the other two (22325845121, 22325846746) a backlog was still being sent after
 socket buffer and the longest delay let through eight messages a second, each of one small block. We have left them unexcused.
 Another 5,000 on 4a66b9c, and 5,000 on 2e3bd5f, were all clean, and the six planted bugs were still caught on 42631e4.
 On 41a29ae, 18,086 fresh seeds were clean and one (946294312580) did not recover under load in its minute; nor did one of 1,508 on fe81936 (672324407600).
-Both had one slot for all transfers and the smallest window. We did not trace them further, and a run that fails there is not taken on to convergence.
+Both had one slot for all transfers and the smallest window. [The cause](#a-depot-that-stood-idle-behind-its-own-queue) is mended.
 
 An earlier run (9ee0c6d) was stopped after some 63,000 seeds. Five failed in the first two ways. Two more missed the 60 s because
 slow readers kept their admission slots, which is fixed.
@@ -70,6 +70,33 @@ The second took 75 minutes, and so is from an early commit. At real length it wo
 
 Each fell within its first few seeds. Jazzer played 169,746 peers against a live depot in five minutes, and found nothing.
 
+## A depot that stood idle behind its own queue
+
+**The problem.** About one seed in 10,000 was not current within a minute while writes went on. Counting each train's messages, a few seconds at a time, showed the same
+picture in 946294312580, 672324407600 and a new one, 5008586 on 9e0b540: the depot sent to one train at a time, at the speed of that train's link, and did nothing for the rest.
+A transfer that only trickles was meant to give up its slot, but that was judged at the end of its 15 s turn, and these took 3 to 6 s each. So the queue never
+emptied, and snapshots went stale in it and began again. With the shipped sizes the same befalls any crowd of short backlogs on slow links.
+
+| option | why not, or why |
+|---|---|
+| Hold a slot for each read, not for each transfer | Nobody ever queues, so in a storm all 700 trains share the depot and all finish last. Not built. |
+| Judge after one second, by confirmed bytes | A 1 MB message is not confirmed within a second below 8 Mbit/s, and an overloaded depot confirms little too. Not built. |
+| After one second, by bytes sent, if the transfer is waiting for its peer at that instant | Any large message fills the socket for a moment, so an overloaded depot would let everyone in. |
+| The same, if it was waiting for its peer in most samples | Chosen. `AdmissionTest` holds both halves. |
+
+To make the fault common, every run was made crowded (six trains, one slot) and given logs that cannot overflow. The same 2,000 seeds, from 8000000, with the
+last rule judging at the end of the turn, as the old one did, or after a second:
+
+| judged after | not current in a minute | simulated seconds to current: median | p90 | p99 | worst |
+|---|---|---|---|---|---|
+| 15 s | 22 | 2.0 | 7.9 | over 60 | over 60 |
+| 1 s | 0 | 1.9 | 7.1 | 12.7 | 33.7 |
+
+`TruncationRaceTest` had made readers queue by giving them slow links, which was this very fault. It now slows the depot instead, and asserts the same.
+
+The other two old seeds (22325845121 and 22325846746, on d1d1808) had eight slots, and were what we first said: a link that carried 2.5 KB/s, full for the whole minute, of
+messages that 100-byte reads kept from being joined. The shipped reads are 1 MB, so there is nothing to mend, and they stay unexcused. That has not recurred since.
+
 ## What we guessed wrong
 
 - **That it would find lost writes.** It found none. Its [bugs](bugs.md) were one crash, and otherwise stalls or waste: a flag that never cleared,
@@ -88,6 +115,6 @@ Each fell within its first few seeds. Jazzer played 169,746 peers against a live
 
 - **RocksDB, Netty, TLS and HTTP.** Its store is a map with the shipped merge rules. The store's own tests and the rig cover the rest.
 - **Two threads inside one call.** Offloaded work is interleaved whole, though a power cut can fall at any disk operation within it.
-- **Overload that we excuse.** Every run must recover *while writes go on*, which is more than we promise. It is excused only if a 3 KB log
-  sent a peer below its cutoff in the last 30 s, or if all streams share one slot and 100-byte reads. With no excuse 22 of 6,000 seeds failed,
-  each in one of those ways. They must still converge once the writes stop. Until c064007 two runs in three were not asked at all.
+- **Overload that we excuse.** Every run must recover *while writes go on*, which is more than we promise. No run is excused by its settings. A replica
+  is excused only if a 3 KB log offered it a snapshot, and then, in the last 20 s, found it below the cutoff again; others only if that replica is a depot.
+  About 3 runs in 1,000 need this, and they must still converge once the writes stop. Until 9e0b540, one slot with 100-byte reads was an excuse too, which covered 28% of runs.

@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import tideline.clock.Verdict;
 import tideline.log.LogLimits;
-import tideline.sync.Event;
 import tideline.sync.Tuning;
 import tideline.sync.wire.Versions;
 
@@ -27,9 +25,6 @@ final class RandomRun {
         STAR
     }
 
-    private static final int TINY_LOG_BYTES = 3_000;
-    private static final int TINY_READ_BYTES = 100;
-
     private final Fleet fleet;
     private final RandomGenerator random;
     private final boolean logsAreRoomy;
@@ -39,8 +34,6 @@ final class RandomRun {
 
     /** Halfway through an upgrade: some replicas speak only the oldest version of the protocol. */
     private final boolean isMixed;
-
-    private long overflowedMillis = Long.MIN_VALUE;
 
     private RandomRun(Fleet fleet) {
         this.fleet = fleet;
@@ -83,7 +76,7 @@ final class RandomRun {
         fleet.network().setUsualRoute(new Route(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
         fleet.tune(new Tuning(
                 oneOf(2, 20, 1000),
-                oneOf(TINY_READ_BYTES, 1 << 20),
+                oneOf(100, 1 << 20),
                 oneOf(64, 1 << 16),
                 isCrowded ? 1 : oneOf(1, 8),
                 isCrowded ? 1 : oneOf(1, 8),
@@ -133,34 +126,16 @@ final class RandomRun {
     private LogLimits anyLimits() {
         return new LogLimits(
                 oneOf(10_000, 10_000, 30_000, 600_000),
-                logsAreRoomy ? 1 << 30 : oneOf(TINY_LOG_BYTES, 20_000, 1 << 30),
+                logsAreRoomy ? 1 << 30 : oneOf(Overflows.TINY_LOG_BYTES, 20_000, 1 << 30),
                 oneOf(500, 4_000));
     }
 
     /** A real fleet's writes never stop, so recovery must not need them to, unless they are more than it can carry. */
     private void recoverUnderLoad() {
-        fleet.listen(this::noteOverflow);
+        Overflows overflows = new Overflows(fleet);
         fleet.endFaults();
         load(fleet.nowMillis() + 60_000, fleet.convergence()::allSayCurrent);
-        Violation.unless(
-                fleet.convergence().allSayCurrent() || isOverloaded(),
-                "no recovery within a minute under load:%n%s",
-                fleet);
-    }
-
-    private void noteOverflow(Machine source, Event event) {
-        if (source.limits().maxBytes() == TINY_LOG_BYTES
-                && event instanceof Event.VerdictGiven given
-                && given.verdict().kind() == Verdict.Kind.BELOW_CUTOFF) {
-            overflowedMillis = fleet.nowMillis();
-        }
-    }
-
-    /** A tiny log is still overflowing during each snapshot, or all streams share one slot that sends a block at a time. */
-    private boolean isOverloaded() {
-        Tuning tuning = fleet.machines().getFirst().settings().tuning();
-        return overflowedMillis > fleet.nowMillis() - 30_000
-                || (tuning.deltaSlots() == 1 && tuning.readBytes() == TINY_READ_BYTES);
+        Violation.unless(overflows.explainAllLag(), "no recovery within a minute under load:%n%s", fleet);
     }
 
     private void load(long untilMillis, BooleanSupplier enough) {

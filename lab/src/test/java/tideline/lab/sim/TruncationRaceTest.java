@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
 import tideline.sync.Event;
+import tideline.sync.host.Lane;
 
 /** The log is being cut while a delta reads it. The end is an exact delta, or a refusal and a snapshot: never a hole. */
 class TruncationRaceTest extends Script {
@@ -61,10 +62,15 @@ class TruncationRaceTest extends Script {
                 fleet.addTrain("train-3", "depot-1"));
         fleet.converge();
         buildBacklogFor(trains.toArray(Machine[]::new));
+        // Readers queue only where the depot is the bottleneck, and not their links.
+        trains.forEach(each -> fleet.network().resetRoute(depot, each));
+        depot.slowDown(Lane.BULK, 4_000);
 
         fleet.runFor(ofSeconds(12));
 
         assertEquals(1, trains.stream().filter(each -> each.held().size() > 0).count(), "one slot, so one is served");
+        fleet.runFor(RETENTION);
+        depot.slowDown(Lane.BULK, 0);
         trains.forEach(this::runUntilCaughtUp);
         finishByDelta();
     }

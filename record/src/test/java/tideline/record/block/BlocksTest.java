@@ -56,7 +56,11 @@ class BlocksTest {
     @Test
     void bodiesThatPackWellMakeBlocksThatAreStillSmallDecoded() {
         List<Block> blocks = assertSurvive(10, i -> List.of(Field.of("text", '"' + (i + " ").repeat(500_000) + '"')));
-        assertTrue(blocks.stream().allMatch(block -> block.rawBytes() < 8 << 20), blocks::toString);
+        // A block closes once it has 6 MiB of text, which is with the seventh of these.
+        for (List<Block> made : List.of(blocks, Blocks.join(blocks))) {
+            assertEquals(List.of(7, 3), made.stream().map(Block::writeCount).toList());
+            assertTrue(made.stream().allMatch(block -> block.rawBytes() < 7 << 20), made::toString);
+        }
     }
 
     @Test

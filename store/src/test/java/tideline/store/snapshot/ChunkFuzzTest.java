@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,6 +23,7 @@ import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.merge.Entries;
 import tideline.record.merge.Heads;
 import tideline.record.merge.Origin;
 import tideline.record.merge.PageReader;
@@ -58,7 +60,7 @@ class ChunkFuzzTest {
         CheckedRows passedOn = new CheckedRows(List.of(unpack(again.pack())).iterator());
         for (RecordState state : states) {
             passedOn.next();
-            assertEquals(state.reduced(), passedOn.state().reduced());
+            assertEquals(sortedEntries(state), sortedEntries(passedOn.state()));
             assertEquals(state.visible(passedOn.key()), state.merge(state).visible(passedOn.key()));
         }
         assertFalse(passedOn.next());
@@ -80,6 +82,18 @@ class ChunkFuzzTest {
                 }
             }
         }
+    }
+
+    /** A page may reorder a row's entries, but must neither drop nor change one, even if others imply it. */
+    private static List<String> sortedEntries(RecordState state) {
+        byte[] bytes = state.bytes();
+        List<String> entries = new ArrayList<>();
+        for (int from = 0; from < bytes.length; ) {
+            int size = Entries.firstEntries(bytes, from, bytes.length - from, 1);
+            entries.add(HexFormat.of().formatHex(bytes, from, from + size));
+            from += size;
+        }
+        return entries.stream().sorted().toList();
     }
 
     private static PageReader unpack(byte[] packed) {

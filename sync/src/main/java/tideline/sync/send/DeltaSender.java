@@ -97,7 +97,7 @@ final class DeltaSender implements Transfer {
 
     @Override
     public void pump() {
-        if (reading || stuck || closed || !window.hasRoom() || !peer.isWritable()) {
+        if (reading || stuck || closed || awaitsPeer()) {
             return;
         }
         long end = followsFeed ? source.feed().end() : context.log().extent().end();
@@ -148,8 +148,13 @@ final class DeltaSender implements Transfer {
     }
 
     @Override
-    public long confirmedBytes() {
-        return window.confirmedBytes();
+    public long sentBytes() {
+        return window.sentBytes();
+    }
+
+    @Override
+    public boolean awaitsPeer() {
+        return !window.hasRoom() || !peer.isWritable();
     }
 
     @Override

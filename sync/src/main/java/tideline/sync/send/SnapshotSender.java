@@ -79,7 +79,7 @@ final class SnapshotSender implements Transfer {
     @Override
     public void pump() {
         Snapshot from = snapshot;
-        if (from == null || reading || finished || !window.hasRoom() || !peer.isWritable()) {
+        if (from == null || reading || finished || awaitsPeer()) {
             return;
         }
         if (nextChunk < from.chunks()) {
@@ -123,8 +123,13 @@ final class SnapshotSender implements Transfer {
     }
 
     @Override
-    public long confirmedBytes() {
-        return window.confirmedBytes();
+    public long sentBytes() {
+        return window.sentBytes();
+    }
+
+    @Override
+    public boolean awaitsPeer() {
+        return !window.hasRoom() || !peer.isWritable();
     }
 
     @Override

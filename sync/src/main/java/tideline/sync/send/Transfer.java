@@ -18,7 +18,10 @@ sealed interface Transfer permits DeltaSender, SnapshotSender {
     /** Whether it can go no further, so that the receiver must ask again. */
     boolean isStuck();
 
-    long confirmedBytes();
+    long sentBytes();
+
+    /** Whether it could send no more just now, because its window or its socket is full. */
+    boolean awaitsPeer();
 
     long missingWrites();
 

@@ -27,7 +27,7 @@ public final class Window<T> {
     private long limitBytes;
     private long unconfirmedBytes;
     private long confirmedMessages;
-    private long confirmedBytes;
+    private long sentBytes;
     private boolean open;
 
     Window(long minBytes) {
@@ -44,8 +44,8 @@ public final class Window<T> {
         return open && unconfirmedBytes < limitBytes;
     }
 
-    long confirmedBytes() {
-        return confirmedBytes;
+    long sentBytes() {
+        return sentBytes;
     }
 
     boolean isEmpty() {
@@ -55,6 +55,7 @@ public final class Window<T> {
     void sent(long payloadBytes, long nowMillis, T note) {
         unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, nowMillis, note));
         unconfirmedBytes += payloadBytes + MESSAGE_BYTES;
+        sentBytes += payloadBytes + MESSAGE_BYTES;
     }
 
     void confirm(long messages, long nowMillis, Consumer<T> each) {
@@ -65,7 +66,6 @@ public final class Window<T> {
             boolean prompt = nowMillis - sent.atMillis() < PROMPT_MILLIS;
             limitBytes = Math.clamp(limitBytes + (prompt ? sent.bytes() : -sent.bytes() / 2), minBytes, MAX_BYTES);
             unconfirmedBytes -= sent.bytes();
-            confirmedBytes += sent.bytes();
             each.accept(sent.note());
         }
     }
