@@ -2,6 +2,7 @@ package tideline.clock;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -65,6 +66,15 @@ public final class ByteWriter {
     public ByteWriter raw(byte[] source, int offset, int length) {
         reserve(length);
         System.arraycopy(source, offset, bytes, size, length);
+        size += length;
+        return this;
+    }
+
+    /** Takes all that remains in the source. */
+    public ByteWriter raw(ByteBuffer source) {
+        int length = source.remaining();
+        reserve(length);
+        source.get(bytes, size, length);
         size += length;
         return this;
     }

@@ -4,7 +4,8 @@ import java.util.List;
 import tideline.clock.Tag;
 
 /**
- * A record as readers see it, the same on every replica that holds the same writes.
+ * A record as readers see it, the same on every replica that holds the same writes. The lists of a large one are
+ * {@link StreamedList}s, which can be read only while the view that they came from is open.
  *
  * @param tag that of the newest write visible in it
  * @param body in order of name, with no removals

@@ -16,21 +16,28 @@ import tideline.clock.Spans;
 record Applied(ClockMap map, long highestStamp) {
     private static final int FORMAT = 1;
 
+    /** A store has this from its first blob on, and until then versions that know no blobs can still open it. */
+    private static final int FORMAT_WITH_BLOBS = 2;
+
+    static boolean allowsBlobs(byte @Nullable [] label) {
+        return label != null && label[0] == FORMAT_WITH_BLOBS;
+    }
+
     static Applied fromLabel(byte @Nullable [] label) {
         if (label == null) {
             return new Applied(ClockMap.EMPTY, 0);
         }
         ByteReader in = new ByteReader(label);
         int format = in.oneByte();
-        if (format != FORMAT) {
+        if (format != FORMAT && format != FORMAT_WITH_BLOBS) {
             throw new IllegalStateException(
-                    "the store has format %d, and this version reads %d".formatted(format, FORMAT));
+                    "the store has format %d, and this version reads up to %d".formatted(format, FORMAT_WITH_BLOBS));
         }
         return new Applied(ClockMap.readFrom(in), in.fixedLong());
     }
 
-    byte[] toLabel() {
-        ByteWriter out = new ByteWriter().oneByte(FORMAT);
+    byte[] toLabel(boolean hasBlobs) {
+        ByteWriter out = new ByteWriter().oneByte(hasBlobs ? FORMAT_WITH_BLOBS : FORMAT);
         map.writeTo(out);
         return out.fixedLong(highestStamp).toBytes();
     }

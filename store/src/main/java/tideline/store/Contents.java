@@ -91,6 +91,10 @@ record Contents(Disk disk, List<Layer> flushing, List<Layer> fresh, Applied appl
         return new Contents(new Disk(rows, nowFlushed, step + 1), flushing, fresh, nowApplied, step + 1);
     }
 
+    Contents afterRewrite(Edition rows) {
+        return new Contents(new Disk(rows, disk.flushed(), disk.step()), flushing, fresh, applied, step);
+    }
+
     private static long bytesOf(List<Layer> layers) {
         long bytes = 0;
         for (Layer layer : layers) {

@@ -1,16 +1,18 @@
 package tideline.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.merge.EntrySource;
 import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
 import tideline.store.HotRecords.Known;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.Edition;
@@ -42,8 +44,19 @@ final class ContentsView implements RowSource {
     }
 
     @Override
-    public @Nullable Merged get(Key key) {
-        return state(key).visible(key);
+    public StoredRecord find(Key key) {
+        requireOpen();
+        byte[] rowKey = Keys.of(key);
+        Known start = hot.startFor(key, contents);
+        Joined joined = new Joined();
+        if (start == null) {
+            disk.row(rowKey).sources(rowKey, disk).forEach(joined::add);
+        } else {
+            joined.add(EntrySource.of(ByteBuffer.wrap(start.state().bytes())));
+        }
+        Run.appendStates(contents.runsAfter(start == null ? 0 : start.step()), rowKey, joined);
+        StoredRecord found = joined.toRecord();
+        return found instanceof RecordState state ? hot.offer(key, state, contents.step(), start) : found;
     }
 
     @Override
@@ -91,16 +104,6 @@ final class ContentsView implements RowSource {
         }
     }
 
-    RecordState state(Key key) {
-        requireOpen();
-        byte[] rowKey = Keys.of(key);
-        Known start = hot.startFor(key, contents);
-        Joined newer = new Joined();
-        Run.appendStates(contents.runsAfter(start == null ? 0 : start.step()), rowKey, newer);
-        byte[] older = start == null ? disk.get(rowKey) : start.state().bytes();
-        return hot.offer(key, new RecordState(join(older, newer.entries())), contents.step(), start);
-    }
-
     long step() {
         return contents.step();
     }
@@ -112,16 +115,7 @@ final class ContentsView implements RowSource {
         }
         Joined newer = new Joined();
         Run.appendStates(contents.runsAfter(sinceStep), Keys.of(key), newer);
-        return new RecordState(newer.entries().toBytes()).isAllBy(clock);
-    }
-
-    private static byte[] join(byte @Nullable [] older, ByteWriter newer) {
-        if (older == null || newer.size() == 0) {
-            return older == null ? newer.toBytes() : older;
-        }
-        byte[] both = Arrays.copyOf(older, older.length + newer.size());
-        System.arraycopy(newer.buffer(), 0, both, older.length, newer.size());
-        return both;
+        return newer.toRecord() instanceof RecordState state && state.isAllBy(clock);
     }
 
     private Cursor withRuns(Cursor onDisk, byte[] from) {

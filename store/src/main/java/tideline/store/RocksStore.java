@@ -33,7 +33,8 @@ public final class RocksStore implements Store {
     private final HotRecords hot;
     private final Standings standings;
     private final Tiers tiers;
-    private final Flusher flusher;
+    private final BackgroundTask flusher;
+    private final BlobCompactor blobs;
 
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
@@ -44,7 +45,8 @@ public final class RocksStore implements Store {
         this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
-        this.flusher = new Flusher(tiers::flush);
+        this.blobs = new BlobCompactor(tiers);
+        this.flusher = new BackgroundTask("store-flush", this::flush);
     }
 
     /** Opens the store in a folder, or makes an empty one there. */
@@ -119,6 +121,7 @@ public final class RocksStore implements Store {
     @Override
     public void flush() {
         tiers.flush();
+        blobs.request();
     }
 
     @Override
@@ -149,6 +152,7 @@ public final class RocksStore implements Store {
     @Override
     public void close() {
         flusher.close();
+        blobs.close();
         tiers.close();
         workers.close();
     }
@@ -183,6 +187,7 @@ public final class RocksStore implements Store {
 
     private void makeRoom(long limitBytes) {
         flusher.requireHealthy();
+        blobs.requireHealthy();
         tiers.flushWhileAbove(limitBytes);
     }
 

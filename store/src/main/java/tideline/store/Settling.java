@@ -1,57 +1,76 @@
 package tideline.store;
 
-import java.util.Arrays;
-import tideline.clock.ByteWriter;
+import java.util.concurrent.ThreadLocalRandom;
 import tideline.record.merge.Entries;
+import tideline.record.merge.EntrySource;
 import tideline.store.rocks.Edition;
+import tideline.store.rocks.RowBuffers;
+import tideline.store.rocks.RowWriter;
+import tideline.store.rocks.StoredRow;
 import tideline.store.run.Cursor;
+import tideline.store.run.Joined;
 
 /**
- * The rows of a flush, with each contended record made whole from what the disk has of it. Such a record is in every
- * flush, with thousands of entries each time, and a read would otherwise go through them all. They are few, so this is
- * the one place where reading before writing pays.
+ * Writes the rows of a flush. Most go in unread, as merge operands, but two kinds are made whole from what the disk has.
+ *
+ * <p>A contended record is in every flush, with thousands of entries each time, and a read would otherwise go through
+ * them all. And any row could outgrow memory by small operands alone, so rows are also picked at random, in proportion
+ * to their bytes. The chance that one gains 16 MB without being picked is below one in 10<sup>13</sup>.
  */
-final class Settling extends Cursor {
+final class Settling {
     private static final int CONTENDED_ENTRIES = 128;
+    private static final int MEAN_BYTES_BETWEEN_PICKS = 512 << 10;
 
-    private final Cursor rows;
     private final Edition disk;
-    private final ByteWriter whole = new ByteWriter();
-    private boolean isWhole;
+    private final RowWriter out;
+    private long bytesUntilPick = drawBytesUntilPick();
 
     /** @param disk nothing else may be ingested between this edition and these rows */
-    Settling(Cursor rows, Edition disk) {
-        this.rows = rows;
+    Settling(Edition disk, RowWriter out) {
         this.disk = disk;
+        this.out = out;
     }
 
-    @Override
-    public boolean next() {
-        if (!rows.next()) {
+    void writeAll(Cursor rows) {
+        while (rows.next()) {
+            if (rows.large() == null && (isPicked(rows) || isContended(rows))) {
+                settle(rows);
+            } else {
+                out.merge(rows);
+            }
+        }
+    }
+
+    private boolean isPicked(Cursor row) {
+        bytesUntilPick -= row.stateSize();
+        if (bytesUntilPick >= 0) {
             return false;
         }
-        isWhole = Entries.areAtLeast(CONTENDED_ENTRIES, rows.bytes(), rows.stateFrom(), rows.stateSize());
-        if (isWhole) {
-            settle();
-        } else {
-            show(rows.bytes(), rows.keyFrom(), rows.stateFrom(), rows.stateFrom() + rows.stateSize());
-        }
+        bytesUntilPick = drawBytesUntilPick();
         return true;
     }
 
-    @Override
-    public boolean isWhole() {
-        return isWhole;
+    private static boolean isContended(Cursor row) {
+        return Entries.areAtLeast(CONTENDED_ENTRIES, row.bytes(), row.stateFrom(), row.stateSize());
     }
 
-    private void settle() {
-        byte[] key = Arrays.copyOfRange(rows.bytes(), rows.keyFrom(), rows.stateFrom());
-        ByteWriter both = new ByteWriter().raw(rows.bytes(), rows.stateFrom(), rows.stateSize());
-        if (disk.get(key) instanceof byte[] older) {
-            both.raw(older);
+    /** The exponential distribution has no memory, so every byte has the same chance, across flushes and restarts. */
+    private static long drawBytesUntilPick() {
+        return (long) (MEAN_BYTES_BETWEEN_PICKS * ThreadLocalRandom.current().nextExponential());
+    }
+
+    private void settle(Cursor row) {
+        byte[] key = row.keyBytes();
+        StoredRow older;
+        try {
+            older = disk.row(key);
+        } catch (RowBuffers.TooLargeException _) {
+            out.merge(row);
+            return;
         }
-        whole.clear();
-        Entries.reduce(both.buffer(), 0, both.size(), whole.raw(key));
-        show(whole.buffer(), 0, key.length, whole.size());
+        Joined both = new Joined();
+        both.add(EntrySource.of(row.bytes(), row.stateFrom(), row.stateSize()));
+        both.add(EntrySource.of(older.entries()));
+        out.put(key, older.blobs(), both.toRecord());
     }
 }

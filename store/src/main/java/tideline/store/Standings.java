@@ -1,13 +1,17 @@
 package tideline.store;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -15,6 +19,7 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.merge.Origin;
+import tideline.record.merge.RecordEdits;
 import tideline.record.merge.Standing;
 import tideline.store.work.Workers;
 
@@ -56,43 +61,60 @@ final class Standings {
             sizeBytes = 0;
         }
         next = null;
-        Map<Key, Standing> used = findAll(Origin.keysToRead(edits), key -> find(key, view, writer, first.clock()));
-        List<Write> writes = Origin.prepare(edits, used, first, view.highestStamp(), wallMillis);
+        Map<Key, Known> kept = new ConcurrentHashMap<>();
+        List<Write> writes = Origin.prepare(edits, first, view.highestStamp(), wallMillis, records -> {
+            Set<Key> recurring =
+                    records.stream().map(RecordEdits::key).filter(this::recurs).collect(toSet());
+            AtomicLong keptBytes = new AtomicLong();
+            forEach(records, record -> {
+                Standing standing = find(record, view, writer, first.clock());
+                record.takeInto(standing);
+                long bytes = standing.sizeBytes();
+                if (standing.isComplete() && recurring.contains(record.key()) && reserve(keptBytes, bytes)) {
+                    kept.put(record.key(), new Known(standing, view.step(), bytes));
+                }
+            });
+        });
         edits.forEach(edit -> forget(edit.key()));
-        used.forEach((key, standing) -> offer(key, new Known(standing, view.step(), standing.sizeBytes())));
+        kept.forEach(this::keep);
         next = new Tag(first.clock(), first.tick() + writes.size());
         return writes;
     }
 
     /** Many are read on several threads, since each may have to wait for the disk. */
-    private static Map<Key, Standing> findAll(List<Key> keys, Function<Key, Standing> find) {
-        Map<Key, Standing> found = new ConcurrentHashMap<>(keys.size());
-        int readers = Math.clamp(keys.size() / KEYS_TO_A_READER, 1, MOST_READERS);
+    private static void forEach(List<RecordEdits> records, Consumer<RecordEdits> task) {
+        int readers = Math.clamp(records.size() / KEYS_TO_A_READER, 1, MOST_READERS);
         Executor threads = readers == 1 ? Runnable::run : ForkJoinPool.commonPool();
         CompletableFuture<?>[] reads = new CompletableFuture<?>[readers];
         for (int i = 0; i < readers; i++) {
-            List<Key> share = keys.subList(i * keys.size() / readers, (i + 1) * keys.size() / readers);
-            reads[i] = CompletableFuture.runAsync(() -> share.forEach(key -> found.put(key, find.apply(key))), threads);
+            List<RecordEdits> share = records.subList(i * records.size() / readers, (i + 1) * records.size() / readers);
+            reads[i] = CompletableFuture.runAsync(() -> share.forEach(task), threads);
         }
         Workers.await(CompletableFuture.allOf(reads));
-        return found;
     }
 
-    private Standing find(Key key, ContentsView view, String writer, long clock) {
-        Known last = known.get(key);
-        return last != null && view.isWrittenOnlyBy(clock, key, last.step())
+    private Standing find(RecordEdits record, ContentsView view, String writer, long clock) {
+        Known last = known.get(record.key());
+        return last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())
                 ? last.standing()
-                : new Standing(view.state(key), lineage, writer);
+                : record.standingIn(view.find(record.key()), lineage, writer);
     }
 
-    private void offer(Key key, Known latest) {
+    private boolean recurs(Key key) {
         int hash = key.hashCode();
         int slot = (hash * 0x9e3779b9) >>> Integer.numberOfLeadingZeros(SEEN_KEYS - 1);
-        if (seen[slot] == hash) {
-            known.put(key, latest);
-            sizeBytes += latest.sizeBytes();
-        }
+        boolean wasSeen = seen[slot] == hash;
         seen[slot] = hash;
+        return wasSeen;
+    }
+
+    private boolean reserve(AtomicLong keptBytes, long bytes) {
+        return keptBytes.getAndUpdate(sum -> sum + bytes <= maxBytes ? sum + bytes : sum) + bytes <= maxBytes;
+    }
+
+    private void keep(Key key, Known latest) {
+        known.put(key, latest);
+        sizeBytes += latest.sizeBytes();
         while (sizeBytes > maxBytes) {
             forget(known.firstEntry().getKey());
         }

@@ -8,12 +8,14 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import tideline.clock.Lineage;
 import tideline.store.Contents.Layer;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Edition;
+import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.Staging;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Run;
@@ -39,6 +41,7 @@ final class Tiers implements AutoCloseable {
     private final AtomicReference<Contents> contents;
     private final ReentrantLock ingesting = new ReentrantLock(true);
     private volatile long backlogUntilNanos = System.nanoTime();
+    private volatile boolean hasBlobs;
     private volatile boolean closed;
 
     Tiers(Database database, Lineage lineage, Workers workers) {
@@ -48,6 +51,7 @@ final class Tiers implements AutoCloseable {
         Edition disk = database.edition();
         try {
             contents = new AtomicReference<>(Contents.of(disk));
+            hasBlobs = Applied.allowsBlobs(disk.label());
         } catch (RuntimeException e) {
             disk.release();
             database.close();
@@ -119,6 +123,20 @@ final class Tiers implements AutoCloseable {
         });
     }
 
+    /** Whether the disk has ever had one. */
+    boolean hasBlobs() {
+        return hasBlobs;
+    }
+
+    /** Ingests rows that mean the same as those that they replace, which no flush changes meanwhile. */
+    void replaceRows(Staging staging, BiConsumer<Edition, RowWriter> write) {
+        whileIngesting(() -> {
+            Contents.Disk disk = contents().disk();
+            staging.write(out -> write.accept(disk.rows(), out));
+            ingest(staging, disk.flushed(), Contents::afterRewrite);
+        });
+    }
+
     /** Waits for an ingest that is under way, and drops the runs. */
     @Override
     public void close() {
@@ -145,7 +163,10 @@ final class Tiers implements AutoCloseable {
             List<Run> runs = start.runs();
             Edition disk = start.disk().rows();
             List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()));
-            workers.forEach(ranges, flushThreads(), range -> staging.write(new Settling(range.of(runs), disk)));
+            workers.forEach(
+                    ranges,
+                    flushThreads(),
+                    range -> staging.write(out -> new Settling(disk, out).writeAll(range.of(runs))));
             ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
         }
     }
@@ -161,7 +182,8 @@ final class Tiers implements AutoCloseable {
     }
 
     private void ingest(Staging staging, Applied label, BiFunction<Contents, Edition, Contents> change) {
-        database.ingest(staging, label.toLabel());
+        hasBlobs = hasBlobs || staging.hasBlobs();
+        database.ingest(staging, label.toLabel(hasBlobs));
         Edition before = contents().disk().rows();
         Edition after = database.edition();
         update(now -> change.apply(now, after));

@@ -4,14 +4,20 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.merge.StoredRecord;
 
 /** The store at one instant. For one thread at a time; cheap to take, but holds disk space until it is closed. */
 public interface View extends AutoCloseable {
     /** Exactly the writes that this view shows. */
     ClockMap applied();
 
-    @Nullable
-    Merged get(Key key);
+    /** A record's entries, which tell whether it is large before any work is spent on merging them. */
+    StoredRecord find(Key key);
+
+    /** A large record can be read only until this view is closed. */
+    default @Nullable Merged get(Key key) {
+        return find(key).visible(key);
+    }
 
     /**
      * The records of a collection whose ids start with a prefix, in byte order of id.

@@ -25,10 +25,6 @@ import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
-import tideline.store.run.Fold;
-import tideline.store.run.Joined;
-import tideline.store.run.Keys;
-import tideline.store.run.Run;
 
 class ContentionTest {
     private static final int WRITERS = 2_400;
@@ -108,22 +104,14 @@ class ContentionTest {
     }
 
     @Test
-    void aLargeRecordThatIsWrittenOverAndOverIsReducedOnTheWayAndKeepsItsOtherFields() {
+    void aLargeRecordThatIsWrittenOverAndOverKeepsItsOtherFields() {
         try (TestReplica replica = new TestReplica("ann", root, TestReplica.SMALL_PAGES)) {
             List<Field> last = List.of();
             for (int round = 0; round < 25; round++) {
                 last = List.of(Field.of("large", (round + 1) + "0".repeat(1 << 20)), Field.of("round" + round, "1"));
                 replica.write(List.of(new Edit(Op.PATCH, Merge.LATEST, key("r"), last, List.of())), 0);
             }
-            Joined joined = new Joined();
-            Run.appendStates(
-                    replica.log.stream()
-                            .map(write -> Fold.writes(List.of(write)))
-                            .toList(),
-                    Keys.of(key("r")),
-                    joined);
-            assertTrue(joined.entries().size() < 12 << 20);
-            Merged record = new RecordState(joined.entries().toBytes()).visible(key("r"));
+            Merged record = TestReplica.export(replica.store).getFirst();
             assertTrue(record.body().size() == 26 && record.body().containsAll(last));
             replica.store.flush();
             assertTrue(List.of(record).equals(TestReplica.export(replica.store)));

@@ -11,30 +11,60 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.Field;
 import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
+import tideline.record.merge.Reduction;
+import tideline.record.merge.StoredRecord;
 
 /** The merge rules alone against the model. With no disk, it can afford far more histories than {@link StoreModelTest}. */
 class MergeModelTest {
     @Property(tries = 1_000, shrinking = ShrinkingMode.OFF)
     void deltasAndTrimmedSnapshotsInAnyLegalOrderGiveWhatTheModelDoes(@ForAll Random random) {
-        new History(random).run();
+        new History(random, false).run();
+    }
+
+    @Property(tries = 400, shrinking = ShrinkingMode.OFF)
+    void soTheyDoWhenEveryRecordIsReadInPassesAndOnlyPartlyReduced(@ForAll Random random) {
+        new History(random, true).run();
+    }
+
+    @Example
+    void aLargeRecordsFieldsComeInTheSameOrderAsAnothers() {
+        List<Field> fields = Stream.of(
+                        "\uffff", "\ud83d\ude86", "\ue000", "\ud7ff", "é", "", "a", "ab", "b".repeat(200))
+                .map(name -> Field.of(name, "1"))
+                .toList();
+        Key key = RandomEdits.KEYS.getFirst();
+        RecordState state = RecordState.of(new Write(new Tag(1, 1), 1, Op.PUT, Merge.KEEP, key, fields, List.of()));
+        assertEquals(state.visible(key), large(state, 500).visible(key));
+    }
+
+    private static LargeRecord large(RecordState state, int windowBytes) {
+        return new LargeRecord(List.of(EntrySource.of(state.bytes(), 0, state.bytes().length)), windowBytes);
     }
 
     @Property(tries = 500, shrinking = ShrinkingMode.OFF)
     void writesMergeToTheSameBytesHoweverTheyAreOrderedGroupedAndRepeated(@ForAll Random random) {
-        History.Replica replica = new History(random).run();
+        History.Replica replica = new History(random, false).run();
         for (Key key : RandomEdits.KEYS) {
             List<RecordState> parts = new ArrayList<>(List.of(RecordState.EMPTY));
             for (Write write : replica.log) {
@@ -51,10 +81,12 @@ class MergeModelTest {
 
     private static final class History {
         private final Random random;
+        private final boolean isLarge;
         private final Model model = new Model();
         private final Lineage lineage = new Lineage();
 
-        History(Random random) {
+        History(Random random, boolean isLarge) {
+            this.isLarge = isLarge;
             this.random = random;
         }
 
@@ -71,8 +103,12 @@ class MergeModelTest {
                     case 3 -> replica.takeSnapshot(peer);
                     default -> replica.write();
                 }
-                RandomEdits.KEYS.forEach(key -> assertEquals(
-                        model.read(key, replica.held), replica.state(key).visible(key)));
+                for (Key key : RandomEdits.KEYS) {
+                    assertEquals(
+                            model.read(key, replica.held), replica.state(key).visible(key));
+                    assertEquals(
+                            model.read(key, replica.held), replica.stored(key).visible(key));
+                }
             }
             return replicas.getFirst();
         }
@@ -100,7 +136,7 @@ class MergeModelTest {
                         .toList();
                 long highestStamp = log.stream().mapToLong(Write::stamp).max().orElse(0);
                 List<Write> writes =
-                        new Origin(lineage, name, this::state).prepare(edits, next, highestStamp, random.nextInt(20));
+                        new Origin(lineage, name, this::stored).prepare(edits, next, highestStamp, random.nextInt(20));
                 next = new Tag(next.clock(), next.tick() + writes.size());
                 for (int i = 0; i < writes.size(); i++) {
                     model.record(
@@ -119,13 +155,52 @@ class MergeModelTest {
 
             void takeSnapshot(Replica source) {
                 Coverage base = new Coverage(lineage, ClockMap.of(held));
-                Map.copyOf(source.states)
-                        .forEach((key, state) -> states.put(key, state(key).merge(state.lacking(base))));
+                Map.copyOf(source.states).forEach((key, state) -> merge(key, lacking(state, base)));
                 missingFrom(source).forEach(this::note);
             }
 
             RecordState state(Key key) {
                 return states.getOrDefault(key, RecordState.EMPTY);
+            }
+
+            private StoredRecord stored(Key key) {
+                return isLarge ? large(state(key), random.nextInt(2_000)) : state(key);
+            }
+
+            private RecordState lacking(RecordState state, Coverage base) {
+                if (!isLarge) {
+                    return state.lacking(base);
+                }
+                // A whole snapshot brings second copies of versions, each with a different part of it left.
+                return random.nextBoolean()
+                        ? state
+                        : all(large(state, random.nextInt(2_000)).reduceLacking(new Horizon(base)));
+            }
+
+            private void merge(Key key, RecordState more) {
+                if (!isLarge) {
+                    states.put(key, state(key).merge(more));
+                    return;
+                }
+                List<RecordState> parts = random.nextBoolean() ? List.of(more, state(key)) : List.of(state(key), more);
+                LargeRecord both = new LargeRecord(
+                        parts.stream()
+                                .map(part -> EntrySource.of(part.bytes(), 0, part.bytes().length))
+                                .toList(),
+                        random.nextInt(2_000));
+                boolean isThorough = random.nextBoolean();
+                RecordState reduced = all(isThorough ? both.reduce() : both.reduceQuickly());
+                if (isThorough) {
+                    assertEquals(state(key).merge(more).bytes().length, reduced.bytes().length);
+                }
+                states.put(key, reduced);
+            }
+
+            private static RecordState all(Reduction entries) {
+                ByteWriter out = new ByteWriter();
+                entries.appendAll(out);
+                assertEquals(out.size(), entries.sizeBytes());
+                return new RecordState(out.toBytes());
             }
 
             private List<Write> missingFrom(Replica source) {
@@ -135,7 +210,7 @@ class MergeModelTest {
             }
 
             private void apply(Write write) {
-                states.put(write.key(), state(write.key()).merge(RecordState.of(write)));
+                merge(write.key(), RecordState.of(write));
                 note(write);
             }
 

@@ -51,6 +51,18 @@ public final class RandomEdits {
         return new Edit(op, random.nextInt(5) == 0 ? Merge.LATEST : Merge.KEEP, key, fields, resolves);
     }
 
+    /** Makes some values so long that a few of them need a blob, and a few more make a large record. */
+    static Edit inflate(Edit edit, Random random) {
+        List<Field> fields = edit.fields().stream()
+                .map(field -> field.json() == null || field.name().startsWith("wide") || random.nextBoolean()
+                        ? field
+                        : Field.of(
+                                field.name(),
+                                '"' + (random.nextInt(1000, 9999) + " ").repeat(random.nextInt(50_000)) + '"'))
+                .toList();
+        return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves());
+    }
+
     private static String value(Random random) {
         if (random.nextInt(50) == 0) {
             // Large enough for the store to treat the record as a hot one.

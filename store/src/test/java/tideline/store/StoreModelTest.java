@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -27,18 +28,27 @@ import tideline.record.Write;
 class StoreModelTest {
     @Property(tries = 12, shrinking = ShrinkingMode.OFF)
     void everyStoreShowsWhatTheModelDoesAfterEveryStep(@ForAll Random random) throws IOException {
+        run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES);
+    }
+
+    @Property(tries = 2, shrinking = ShrinkingMode.OFF)
+    void soItDoesWhenRecordsGoInAndOutOfBlobs(@ForAll Random random) throws IOException {
+        run(random, edit -> RandomEdits.inflate(edit, random), new Budget(1 << 30, 1 << 30, 300 << 10));
+    }
+
+    private static void run(Random random, UnaryOperator<Edit> shape, Budget budget) throws IOException {
         Path folder = Files.createTempDirectory("store-model");
         Model model = new Model();
         List<TestReplica> replicas = new ArrayList<>();
         try {
             // Two share a name, as a restored disk and its original do.
             for (String name : List.of("ann", "bob", "cat", "ann")) {
-                replicas.add(new TestReplica(name, folder.resolve("" + replicas.size()), TestReplica.SMALL_PAGES));
+                replicas.add(new TestReplica(name, folder.resolve("" + replicas.size()), budget));
                 replicas.getLast().startClock(random.nextLong());
             }
             for (int step = 0; step < 200; step++) {
                 TestReplica replica = replicas.get(random.nextInt(replicas.size()));
-                step(random, model, replica, replicas.get(random.nextInt(replicas.size())));
+                step(random, shape, model, replica, replicas.get(random.nextInt(replicas.size())));
                 check(model, replica);
             }
         } finally {
@@ -47,10 +57,11 @@ class StoreModelTest {
         }
     }
 
-    private static void step(Random random, Model model, TestReplica replica, TestReplica peer) {
+    private static void step(
+            Random random, UnaryOperator<Edit> shape, Model model, TestReplica replica, TestReplica peer) {
         int choice = random.nextInt(100);
         if (choice < 55) {
-            write(random, model, replica);
+            write(random, shape, model, replica);
         } else if (choice < 80) {
             List<Write> missing = replica.missingFrom(peer);
             replica.receive(missing.subList(0, Math.min(missing.size(), random.nextInt(30))), peer.lineage);
@@ -64,11 +75,11 @@ class StoreModelTest {
         }
     }
 
-    private static void write(Random random, Model model, TestReplica replica) {
+    private static void write(Random random, UnaryOperator<Edit> shape, Model model, TestReplica replica) {
         Set<Tag> held = held(replica);
         List<Edit> edits = new ArrayList<>();
         for (int left = random.nextInt(1, 4); left > 0; left--) {
-            edits.add(RandomEdits.next(random, key -> model.read(key, held)));
+            edits.add(shape.apply(RandomEdits.next(random, key -> model.read(key, held))));
         }
         List<Write> writes = replica.write(edits, random.nextInt(1000));
         for (int i = 0; i < edits.size(); i++) {

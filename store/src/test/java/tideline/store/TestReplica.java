@@ -67,7 +67,17 @@ final class TestReplica implements AutoCloseable {
     }
 
     static List<Merged> records(RecordCursor cursor) {
-        return Stream.generate(cursor::nextRecord).takeWhile(Objects::nonNull).toList();
+        return Stream.generate(cursor::nextRecord)
+                .takeWhile(Objects::nonNull)
+                .map(TestReplica::onHeap)
+                .toList();
+    }
+
+    /** A copy that outlasts the view. */
+    static Merged onHeap(Merged record) {
+        return record == null
+                ? null
+                : new Merged(record.key(), record.tag(), List.copyOf(record.body()), List.copyOf(record.conflicts()));
     }
 
     static void deleteTree(Path folder) {

@@ -37,8 +37,8 @@ record Contents(SortedMap<Key, RecordState> records, ClockMap applied, long high
     }
 
     @Override
-    public @Nullable Merged get(Key key) {
-        return stateOf(key).visible(key);
+    public RecordState find(Key key) {
+        return stateOf(key);
     }
 
     @Override

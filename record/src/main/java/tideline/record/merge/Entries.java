@@ -16,10 +16,13 @@ import tideline.record.Write;
 
 /** Makes and reduces strings of entries inside a caller's buffers, for a store that does so millions of times. */
 public final class Entries {
-    private static final Slice EXISTS = Slice.of("true");
+    static final Slice EXISTS = Slice.of("true");
 
     /** A kind, two longs, and three more numbers of a byte each. */
     private static final int LEAST_ENTRY_BYTES = 20;
+
+    /** Well above a large record's threshold, so that one which only comes near it is never reduced in passes. */
+    private static final int MAX_REDUCED_AT_ONCE_BYTES = 4 * LargeRecord.THRESHOLD_BYTES;
 
     private Entries() {}
 
@@ -52,9 +55,15 @@ public final class Entries {
         appendRemovals(tag.clock(), tag.tick(), write.replaces(), out);
     }
 
-    /** Appends the shortest string of entries that means the same as the given one. */
+    /** Appends a string of entries that means the same as the given one: the shortest, unless that is megabytes. */
     public static void reduce(byte[] bytes, int offset, int length, ByteWriter out) {
         if (Readings.tryReduce(bytes, offset, length, out)) {
+            return;
+        }
+        if (length > MAX_REDUCED_AT_ONCE_BYTES) {
+            new LargeRecord(List.of(EntrySource.of(bytes, offset, length)))
+                    .reduceQuickly()
+                    .appendAll(out);
             return;
         }
         List<Version> versions = new ArrayList<>();

@@ -1,11 +1,10 @@
 package tideline.record.merge;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import tideline.clock.Lineage;
 import tideline.clock.Stamps;
@@ -18,22 +17,15 @@ import tideline.record.Write;
 
 /** Makes writes of a client's edits. This is the only place that reads before it writes, and only for {@code keep}. */
 public final class Origin {
-    private final Function<Key, Standing> held;
+    private final Lineage lineage;
+    private final String writer;
+    private final Function<Key, ? extends StoredRecord> held;
 
     /** @param held all that this replica holds of a record, at one instant */
-    public Origin(Lineage lineage, String writer, Function<Key, RecordState> held) {
-        this.held = key -> new Standing(held.apply(key), lineage, writer);
-    }
-
-    /** The records that these edits must look at, each once. */
-    public static List<Key> keysToRead(List<Edit> edits) {
-        Set<Key> keys = new LinkedHashSet<>();
-        for (Edit edit : edits) {
-            if (edit.merge() == Merge.KEEP) {
-                keys.add(edit.key());
-            }
-        }
-        return List.copyOf(keys);
+    public Origin(Lineage lineage, String writer, Function<Key, ? extends StoredRecord> held) {
+        this.lineage = lineage;
+        this.writer = writer;
+        this.held = held;
     }
 
     /**
@@ -41,23 +33,47 @@ public final class Origin {
      *
      * @param first its clock need not be in the lineage yet
      * @param highestStamp of all the writes that are held
+     * @throws TooMuchToReplaceException if the writes would not fit in memory
      */
     public List<Write> prepare(List<Edit> edits, Tag first, long highestStamp, long wallMillis) {
-        Map<Key, Standing> records = new HashMap<>();
-        keysToRead(edits).forEach(key -> records.put(key, held.apply(key)));
-        return prepare(edits, records, first, highestStamp, wallMillis);
+        return prepare(
+                edits,
+                first,
+                highestStamp,
+                wallMillis,
+                records -> records.forEach(
+                        record -> record.takeInto(record.standingIn(held.apply(record.key()), lineage, writer))));
     }
 
-    /** The same, for a caller that has read the records itself. They are changed to stand as after the writes. */
+    /**
+     * The same, for a caller that reads the records itself.
+     *
+     * @param lookUp must {@link RecordEdits#takeInto take} each record's edits into its standing, in any order and on
+     *     any threads. No standing is needed after that, so a batch's are never all in memory at once.
+     */
     public static List<Write> prepare(
-            List<Edit> edits, Map<Key, Standing> records, Tag first, long highestStamp, long wallMillis) {
+            List<Edit> edits, Tag first, long highestStamp, long wallMillis, Consumer<List<RecordEdits>> lookUp) {
+        ReplacedBudget budget = new ReplacedBudget();
+        Map<Key, RecordEdits> records = new LinkedHashMap<>();
+        for (Edit edit : edits) {
+            if (edit.merge() == Merge.KEEP) {
+                records.computeIfAbsent(edit.key(), key -> new RecordEdits(key, budget));
+            }
+        }
+        for (int i = 0; i < edits.size(); i++) {
+            if (records.get(edits.get(i).key()) instanceof RecordEdits record) {
+                record.add(edits.get(i), new Tag(first.clock(), first.tick() + i));
+            }
+        }
+        lookUp.accept(List.copyOf(records.values()));
+
         List<Write> writes = new ArrayList<>(edits.size());
         long stamp = highestStamp;
         for (Edit edit : edits) {
             stamp = Stamps.next(stamp, wallMillis);
             Tag tag = new Tag(first.clock(), first.tick() + writes.size());
-            Standing standing = records.get(edit.key());
-            List<Replaced> replaces = standing == null ? List.of() : standing.take(edit, tag);
+            List<Replaced> replaces =
+                    records.get(edit.key()) instanceof RecordEdits record ? record.nextReplaces() : List.of();
             writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
         }
         return writes;

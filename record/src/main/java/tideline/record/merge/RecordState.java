@@ -22,7 +22,7 @@ import tideline.record.Write;
  *
  * @param bytes a string of entries, not necessarily reduced, and never changed
  */
-public record RecordState(byte[] bytes) {
+public record RecordState(byte[] bytes) implements StoredRecord {
     public static final RecordState EMPTY = new RecordState(new byte[0]);
 
     public static RecordState of(Write write) {
@@ -53,7 +53,7 @@ public record RecordState(byte[] bytes) {
         return new RecordState(out.toBytes());
     }
 
-    /** The record as readers see it, or null if it does not exist. */
+    @Override
     public @Nullable Merged visible(Key key) {
         Tag newest = null;
         SmallSet<Slice> shown = new SmallSet<>();

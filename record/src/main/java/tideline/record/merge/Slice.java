@@ -108,6 +108,27 @@ record Slice(byte[] bytes, int from, int to) implements Comparable<Slice> {
         return Arrays.compareUnsigned(bytes, from, to, other.bytes, other.from, other.to);
     }
 
+    /** In the order of the names' {@link #text}, which is that of a record's body. {@link #NONE} comes first. */
+    int compareAsText(Slice other) {
+        if (isNone() || other.isNone()) {
+            return Boolean.compare(other.isNone(), isNone());
+        }
+        int mine = contentFrom();
+        int theirs = other.contentFrom();
+        for (; mine < to && theirs < other.to; mine++, theirs++) {
+            if (bytes[mine] != other.bytes[theirs]) {
+                return utf16Rank(bytes[mine]) - utf16Rank(other.bytes[theirs]);
+            }
+        }
+        return (to - mine) - (other.to - theirs);
+    }
+
+    /** Strings compare as UTF-16, where U+E000 to U+FFFF come after the characters that take four bytes. */
+    private static int utf16Rank(byte utf8) {
+        int value = utf8 & 0xff;
+        return value == 0xee || value == 0xef ? value + 0x10 : value;
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof Slice slice && Arrays.equals(bytes, from, to, slice.bytes, slice.from, slice.to);

@@ -2,7 +2,6 @@ package tideline.record.merge;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -28,6 +28,11 @@ public final class Standing {
     private static final int FIELD_BYTES = 150;
     private static final int WRITE_BYTES = 80;
 
+    /** A put lists no more fields than this for the sake of an older claim that the record exists. */
+    private static final int MOST_LISTED_TO_SPARE_A_CLAIM = 256;
+
+    private record Loss(Tag tag, Slice name) {}
+
     /** The writer's own writes, which stand here under the clocks of its earlier runs. */
     private final List<Tag> own;
 
@@ -39,8 +44,9 @@ public final class Standing {
 
     private long fieldBytes = FIELD_BYTES;
 
-    public Standing(RecordState held, Lineage lineage, String writer) {
+    private @Nullable UnreadFields unread;
 
+    Standing(RecordState held, Lineage lineage, String writer) {
         for (Version version : held.survivors().reversed()) {
             List<Slice> names = new ArrayList<>();
             for (Cell cell : version.cells()) {
@@ -53,28 +59,50 @@ public final class Standing {
         own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
     }
 
+    Standing(UnreadFields unread, Lineage lineage, String writer, ReplacedBudget budget) {
+        this.unread = unread;
+        FieldSweep sweep = unread.indexedFields();
+        for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
+            List<StoredCell> values = field.values();
+            // A first value costs no more than the edit that named its field.
+            values.stream().skip(1).forEach(_ -> budget.spendOnTag());
+            for (StoredCell value : values.reversed()) {
+                add(List.of(field.name()), value.head().tag());
+            }
+        }
+        own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
+    }
+
+    /** Whether it knows every field, and so is good for later edits too. */
+    public boolean isComplete() {
+        return unread == null;
+    }
+
     /** About how much memory it takes. It keeps no values, nor anything else of the state that it was made from. */
     public long sizeBytes() {
         return fieldBytes + (long) WRITE_BYTES * valueCounts.size();
     }
 
     /** Takes in an edit, and returns what its write must say that it replaces. */
-    List<Replaced> take(Edit edit, Tag tag) {
+    List<Replaced> take(Edit edit, Tag tag, ReplacedBudget budget) {
         Map<Slice, Field> fields = new LinkedHashMap<>();
         edit.fields().forEach(field -> fields.put(Slice.of(field.name()), field));
         boolean claimsExistence =
                 edit.op() != Op.DELETE && edit.fields().stream().allMatch(field -> field.json() == null);
-        NavigableMap<Tag, List<String>> losses = new TreeMap<>();
+        List<Loss> lost = new ArrayList<>();
         Set<Tag> resolves = new HashSet<>(edit.resolves());
         own.removeIf(earlier -> earlier.clock() == tag.clock() || !valueCounts.containsKey(earlier));
         resolves.addAll(own);
         for (Slice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {
             Field field = fields.get(name);
             if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
-                overwrite(name, tag.clock(), resolves, losses);
+                overwrite(name, tag.clock(), resolves, lost);
             } else if (!name.isNone() || edit.op() == Op.DELETE || edit.merge() == Merge.LATEST) {
-                remove(name, _ -> true).forEach(lost -> note(lost, name, losses));
+                remove(name, _ -> true).forEach(value -> lost.add(new Loss(value, name)));
             }
+        }
+        if (edit.op() == Op.PUT && byField.containsKey(Slice.NONE) && areTooManyToList(lost)) {
+            replaceClaims(lost);
         }
         if (claimsExistence) {
             remove(Slice.NONE, claim -> claim.clock() == tag.clock());
@@ -82,11 +110,13 @@ public final class Standing {
         }
         fields.values().removeIf(field -> field.json() == null);
         add(fields.keySet(), tag);
-        return edit.merge() == Merge.KEEP ? shortestFormOf(losses) : List.of();
+        UnreadFields removed = edit.op() == Op.PATCH ? null : unread;
+        unread = edit.op() == Op.PATCH ? unread : null;
+        return edit.merge() == Merge.KEEP ? shortestFormOf(lost, removed, budget) : List.of();
     }
 
     /** A value replaces the one shown, its own clock's, and those that it resolves, as it does its writer's. */
-    private void overwrite(Slice name, long ownClock, Set<Tag> resolves, Map<Tag, List<String>> losses) {
+    private void overwrite(Slice name, long ownClock, Set<Tag> resolves, List<Loss> losses) {
         List<Tag> rivals = byField.get(name);
         if (rivals == null) {
             return;
@@ -97,30 +127,39 @@ public final class Standing {
         for (Tag lost : remove(name, goes)) {
             // A clock's next value replaces its last, so there is no need to say so.
             if (lost.clock() != ownClock) {
-                note(lost, name, losses);
+                losses.add(new Loss(lost, name));
             }
         }
     }
 
-    /** Where a clock has nothing left up to its newest loss, that one tag says it all. */
-    private List<Replaced> shortestFormOf(NavigableMap<Tag, List<String>> losses) {
-        List<Replaced> replaces = new ArrayList<>();
-        Map<Long, Tag> newestLosses = new HashMap<>();
-        losses.keySet().forEach(lost -> newestLosses.put(lost.clock(), lost));
-        losses.forEach((lost, names) -> {
-            Tag newest = newestLosses.getOrDefault(lost.clock(), lost);
-            Tag kept = valueCounts.floorKey(newest);
-            if (kept != null && kept.clock() == lost.clock()) {
-                replaces.add(new Replaced(lost, names, false));
-            } else if (lost.equals(newest)) {
-                replaces.add(new Replaced(lost, List.of(), true));
-            }
-        });
-        return replaces;
+    private boolean areTooManyToList(List<Loss> lost) {
+        return lost.size() > MOST_LISTED_TO_SPARE_A_CLAIM
+                || (unread != null && unread.hasMoreCellsThan(MOST_LISTED_TO_SPARE_A_CLAIM));
     }
 
-    private static void note(Tag lost, Slice name, Map<Tag, List<String>> losses) {
-        losses.computeIfAbsent(lost, _ -> new ArrayList<>()).add(name.text());
+    /**
+     * A claim that stayed would force the put to list every later field of that clock's. The put shows that the record
+     * exists as well as the claim did, so the claim goes with those fields, unless its clock keeps something older.
+     */
+    private void replaceClaims(List<Loss> losses) {
+        remove(Slice.NONE, claim -> !isSameClock(valueCounts.lowerKey(claim), claim))
+                .forEach(claim -> losses.add(new Loss(claim, Slice.NONE)));
+    }
+
+    private List<Replaced> shortestFormOf(List<Loss> lost, @Nullable UnreadFields removed, ReplacedBudget budget) {
+        if (lost.isEmpty() && removed == null) {
+            return List.of();
+        }
+        Losses losses = new Losses(tag -> unread != null || isSameClock(valueCounts.floorKey(tag), tag), budget);
+        lost.forEach(loss -> losses.add(loss.tag(), loss.name()));
+        if (removed != null) {
+            removed.addTo(losses);
+        }
+        return losses.toList();
+    }
+
+    private static boolean isSameClock(@Nullable Tag one, Tag other) {
+        return one != null && one.clock() == other.clock();
     }
 
     private void add(Collection<Slice> names, Tag tag) {
@@ -134,7 +173,7 @@ public final class Standing {
             rivals.add(tag);
         }
         if (!names.isEmpty()) {
-            valueCounts.put(tag, names.size());
+            valueCounts.merge(tag, names.size(), Integer::sum);
         }
     }
 

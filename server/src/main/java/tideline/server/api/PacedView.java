@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.merge.StoredRecord;
 import tideline.store.RecordCursor;
 import tideline.store.View;
 
@@ -50,9 +51,9 @@ final class PacedView implements View {
     }
 
     @Override
-    public @Nullable Merged get(Key key) {
+    public StoredRecord find(Key key) {
         pauseIfDue();
-        return view.get(key);
+        return view.find(key);
     }
 
     @Override

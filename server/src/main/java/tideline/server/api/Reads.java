@@ -15,6 +15,7 @@ import tideline.record.EntityTag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.merge.RecordState;
 import tideline.server.api.ReadScheduler.Reading;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
@@ -52,14 +53,16 @@ final class Reads {
         Key key = call.key();
         State state = awaitCondition(call);
         try (View view = store.view()) {
-            Merged record = view.get(key);
-            if (record == null) {
-                throw missing(state);
-            }
-            if (isSmall(record)) {
-                Response response =
-                        JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
-                return Api.stamp(response.header("ETag", EntityTag.of(record)), state);
+            if (view.find(key) instanceof RecordState entries) {
+                Merged record = entries.visible(key);
+                if (record == null) {
+                    throw missing(state);
+                }
+                if (isSmall(record)) {
+                    Response response =
+                            JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
+                    return Api.stamp(response.header("ETag", EntityTag.of(record)), state);
+                }
             }
         }
         return Api.stamp(getLarge(key, state, call.request()), state);

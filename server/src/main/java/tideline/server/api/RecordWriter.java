@@ -59,16 +59,21 @@ record RecordWriter(JsonGenerator json, Lineage lineage) {
 
     private void writeConflicts(List<Merged.Conflict> conflicts) throws IOException {
         json.writeObjectFieldStart("conflicts");
-        int at = 0;
-        while (at < conflicts.size()) {
-            String name = conflicts.get(at).field().name();
-            json.writeArrayFieldStart(name);
-            for (; at < conflicts.size() && conflicts.get(at).field().name().equals(name); at++) {
-                json.writeStartObject();
-                writeAsWritten("value", conflicts.get(at).field());
-                json.writeStringField("tag", lineage.format(conflicts.get(at).tag()));
-                json.writeEndObject();
+        String name = null;
+        for (Merged.Conflict conflict : conflicts) {
+            if (!conflict.field().name().equals(name)) {
+                if (name != null) {
+                    json.writeEndArray();
+                }
+                name = conflict.field().name();
+                json.writeArrayFieldStart(name);
             }
+            json.writeStartObject();
+            writeAsWritten("value", conflict.field());
+            json.writeStringField("tag", lineage.format(conflict.tag()));
+            json.writeEndObject();
+        }
+        if (name != null) {
             json.writeEndArray();
         }
         json.writeEndObject();

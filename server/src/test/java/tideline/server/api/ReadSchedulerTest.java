@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.merge.RecordState;
 import tideline.server.TestServer;
 import tideline.server.api.ReadScheduler.Reading;
 import tideline.server.http.BodyBudget;
@@ -203,8 +204,8 @@ class ReadSchedulerTest implements Handler {
         }
 
         @Override
-        public Merged get(Key key) {
-            return null;
+        public RecordState find(Key key) {
+            return RecordState.EMPTY;
         }
     }
 }

@@ -36,7 +36,11 @@ final class Cuts {
     static List<byte[]> every(long partBytes, RocksDB db) {
         Cuts finder = new Cuts(db, partBytes);
         finder.walk(LOWEST, HIGHEST);
-        return finder.cuts;
+        // A cut among the blobs stands for one before the record that they belong to.
+        return finder.cuts.stream()
+                .map(cut -> cut[0] == 0 ? BlobRef.recordKeyOf(cut) : cut)
+                .sorted(Arrays::compareUnsigned)
+                .toList();
     }
 
     static long bytesIn(KeyRange range, RocksDB db) {

@@ -111,7 +111,7 @@ public final class Database implements AutoCloseable {
         try (Staging labelStaging = stage();
                 IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             // The label has a file to itself. Inside another, it would make that one overlap all that sorts between.
-            labelStaging.writeValue(LABEL_KEY, label);
+            labelStaging.write(out -> out.putValue(LABEL_KEY, label));
             List<String> files = Stream.concat(labelStaging.files(), staging.files())
                     .map(Path::toString)
                     .toList();

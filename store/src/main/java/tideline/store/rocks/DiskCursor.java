@@ -1,13 +1,17 @@
 package tideline.store.rocks;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import tideline.clock.ByteWriter;
+import tideline.record.merge.LargeRecord;
 import tideline.store.run.Cursor;
+import tideline.store.run.Joined;
 import tideline.store.run.Keys;
 
 /** Walks an {@link Edition}'s rows, whose entries are not necessarily reduced. */
 public final class DiskCursor extends Cursor implements AutoCloseable {
+    private final Edition edition;
     private final RocksIterator iterator;
     private final byte[] from;
 
@@ -15,7 +19,8 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
     private boolean started;
     private boolean ended;
 
-    DiskCursor(RocksIterator iterator, byte[] from) {
+    DiskCursor(Edition edition, RocksIterator iterator, byte[] from) {
+        this.edition = edition;
         this.iterator = iterator;
         this.from = from;
     }
@@ -28,7 +33,7 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
         MergeOperator.JOINING_ONLY.run(this::step);
         ended = !iterator.isValid();
         if (ended) {
-            requireCleanEnd();
+            Failures.requireCleanEnd(iterator);
         } else {
             copyRow();
         }
@@ -49,22 +54,37 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
         }
     }
 
-    /** An iterator that meets a bad checksum looks just like one that has finished. */
-    private void requireCleanEnd() {
-        try {
-            iterator.status();
-        } catch (RocksDBException e) {
-            throw Failures.of(e);
-        }
-    }
-
     private void copyRow() {
         int keySize = iterator.key(row, 0, Keys.MAX_BYTES);
-        int end = keySize + iterator.value(row, keySize, row.length - keySize);
+        int size = iterator.value(row, keySize, row.length - keySize);
+        if (size < 0 || size > LargeRecord.THRESHOLD_BYTES || (size > 0 && row[keySize] == BlobRef.KIND)) {
+            joinRow(Arrays.copyOf(row, keySize), size);
+            return;
+        }
+        int end = keySize + size;
         if (end > row.length) {
             row = Arrays.copyOf(row, end + end / 2);
             iterator.value(row, keySize, row.length - keySize);
         }
         show(row, 0, keySize, end);
+    }
+
+    private void joinRow(byte[] key, int size) {
+        ByteBuffer value;
+        if (RowBuffers.fitsHeap(size)) {
+            value = ByteBuffer.wrap(iterator.value());
+        } else {
+            value = RowBuffers.offHeap(size);
+            iterator.value(value);
+        }
+        Joined joined = new Joined();
+        StoredRow.parse(value).sources(key, edition).forEach(joined::add);
+        if (joined.large() instanceof LargeRecord large) {
+            showLarge(key, large);
+        } else {
+            ByteWriter whole = new ByteWriter().raw(key);
+            joined.appendTo(whole);
+            show(whole.buffer(), 0, key.length, whole.size());
+        }
     }
 }

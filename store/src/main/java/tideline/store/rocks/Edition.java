@@ -1,6 +1,10 @@
 package tideline.store.rocks;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -10,6 +14,12 @@ import tideline.store.run.KeyRange;
 
 /** The database between two ingests, shared by every thread that retains it. Its maker holds the first share. */
 public final class Edition {
+    /** RocksDB tells a value's size only by copying it, and nearly every row fits one of these. */
+    private static final int BUFFER_BYTES = 160 << 10;
+
+    /** No thread waits while it has one, so there are no more than have ever read at once. */
+    private static final Queue<byte[]> SPARE_BUFFERS = new ConcurrentLinkedQueue<>();
+
     private final RocksDB db;
     private final ReadOptions pointReads;
     private final ReadOptions scans;
@@ -39,16 +49,22 @@ public final class Edition {
 
     /** Null in a new database. */
     public byte @Nullable [] label() {
-        return get(Database.LABEL_KEY);
+        return get(pointReads, Database.LABEL_KEY);
     }
 
-    /** A row's entries, not necessarily reduced. */
-    public byte @Nullable [] get(byte[] key) {
+    /** Empty if there is none. */
+    public StoredRow row(byte[] key) {
         try {
-            return MergeOperator.JOINING_ONLY.call(() -> db.get(pointReads, key));
+            ByteBuffer value = MergeOperator.JOINING_ONLY.call(() -> value(key));
+            return value == null ? StoredRow.ABSENT : StoredRow.parse(value);
         } catch (RocksDBException e) {
             throw Failures.of(e);
         }
+    }
+
+    /** Must be closed before the share is released. */
+    public BlobKeys blobKeys() {
+        return new BlobKeys(db, scans);
     }
 
     /** Ascending keys with roughly this many bytes of files between each and the next. */
@@ -58,14 +74,45 @@ public final class Edition {
 
     /** Roughly, of the files as they are now. */
     public long bytesIn(KeyRange range) {
-        return Cuts.bytesIn(range, db);
+        return Cuts.bytesIn(range, db) + Cuts.bytesIn(BlobRef.chunksOf(range), db);
     }
 
-    /**
-     * Must be closed before the share is released.
-     *
-     */
+    /** Must be closed before the share is released. */
     public DiskCursor cursor(byte[] from) {
-        return new DiskCursor(db.newIterator(scans), from);
+        return new DiskCursor(this, db.newIterator(scans), from);
+    }
+
+    /** Checks for itself that the edition is still there, since a large record may outlive its view by mistake. */
+    byte @Nullable [] chunk(byte[] key) {
+        shared.retain();
+        try {
+            return get(scans, key);
+        } finally {
+            shared.release();
+        }
+    }
+
+    private @Nullable ByteBuffer value(byte[] key) throws RocksDBException {
+        byte[] buffer = SPARE_BUFFERS.poll() instanceof byte[] spare ? spare : new byte[BUFFER_BYTES];
+        int size = db.get(pointReads, key, buffer);
+        ByteBuffer copy = size >= 0 && size <= BUFFER_BYTES ? ByteBuffer.wrap(Arrays.copyOf(buffer, size)) : null;
+        SPARE_BUFFERS.add(buffer);
+        if (copy != null || size == RocksDB.NOT_FOUND) {
+            return copy;
+        }
+        if (RowBuffers.fitsHeap(size)) {
+            return ByteBuffer.wrap(db.get(pointReads, key));
+        }
+        ByteBuffer value = RowBuffers.offHeap(size);
+        db.get(pointReads, ByteBuffer.allocateDirect(key.length).put(key).flip(), value);
+        return value;
+    }
+
+    private byte @Nullable [] get(ReadOptions options, byte[] key) {
+        try {
+            return db.get(options, key);
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
     }
 }

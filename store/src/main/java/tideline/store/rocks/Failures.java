@@ -3,6 +3,7 @@ package tideline.store.rocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 import tideline.record.DiskFullException;
 import tideline.store.StoreDamagedException;
@@ -21,6 +22,15 @@ final class Failures {
         return status != null && status.getSubCode() == Status.SubCode.NoSpace
                 ? new DiskFullException("no room for the store", failure)
                 : of(new IOException(failure.getMessage(), failure));
+    }
+
+    /** An iterator that meets a bad checksum looks just like one that has finished. */
+    static void requireCleanEnd(RocksIterator iterator) {
+        try {
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw of(e);
+        }
     }
 
     static RuntimeException of(IOException failure) {

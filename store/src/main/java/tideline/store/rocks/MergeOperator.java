@@ -9,9 +9,13 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import org.rocksdb.Options;
 import tideline.clock.ByteWriter;
 import tideline.record.merge.Entries;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
+import tideline.record.merge.Reduction;
 
 /**
  * Runs our merge rules inside RocksDB, which calls back into Java wherever two files hold the same key. So a record is
@@ -22,6 +26,8 @@ final class MergeOperator {
 
     /** For a caller that would rather have the entries merely joined, as it will go through them anyway. */
     static final ScopedValue.Carrier JOINING_ONLY = ScopedValue.where(JOIN_ONLY, true);
+
+    private static final int MAX_COPIED_BYTES = 2 << 20;
 
     private static final Class<?> WORD = long.class;
     private static final MethodHandles.Lookup SELF = MethodHandles.lookup();
@@ -74,7 +80,7 @@ final class MergeOperator {
             long resultSize) {
         long size = baseSize;
         for (int i = 0; i < count; i++) {
-            size += MEMORY.get(JAVA_LONG, sizes + (long) Long.BYTES * i);
+            size += word(sizes, i);
         }
         long result = allocate(size);
         MEMORY.set(JAVA_BYTE, succeeded, (byte) (result == 0 ? 0 : 1));
@@ -82,31 +88,68 @@ final class MergeOperator {
             MEMORY.set(JAVA_LONG, resultSize, 0);
             return 0;
         }
-        MemorySegment.copy(MEMORY, base, MEMORY, result, baseSize);
-        long at = result + baseSize;
+        // References to blobs lead each operand, and must lead the result.
+        long refsSize = refsSize(base, baseSize);
         for (int i = 0; i < count; i++) {
-            long operandSize = MEMORY.get(JAVA_LONG, sizes + (long) Long.BYTES * i);
-            MemorySegment.copy(
-                    MEMORY, MEMORY.get(JAVA_LONG, operands + (long) Long.BYTES * i), MEMORY, at, operandSize);
-            at += operandSize;
+            refsSize += refsSize(word(operands, i), word(sizes, i));
+        }
+        long refsAt = result;
+        long entriesAt = result + refsSize;
+        for (int i = -1; i < count; i++) {
+            long operand = i < 0 ? base : word(operands, i);
+            long operandSize = i < 0 ? baseSize : word(sizes, i);
+            long refs = refsSize == 0 ? 0 : refsSize(operand, operandSize);
+            MemorySegment.copy(MEMORY, operand, MEMORY, refsAt, refs);
+            MemorySegment.copy(MEMORY, operand + refs, MEMORY, entriesAt, operandSize - refs);
+            refsAt += refs;
+            entriesAt += operandSize - refs;
         }
         boolean isJoinEnough = (count == 1 && baseSize == 0) || JOIN_ONLY.isBound();
-        MEMORY.set(JAVA_LONG, resultSize, isJoinEnough ? size : reduceInPlace(result, size));
+        MEMORY.set(JAVA_LONG, resultSize, isJoinEnough ? size : refsSize + reduceInPlace(refsAt, size - refsSize));
         return result;
+    }
+
+    private static long word(long array, int index) {
+        return MEMORY.get(JAVA_LONG, array + (long) Long.BYTES * index);
+    }
+
+    private static long refsSize(long operand, long size) {
+        long refs = 0;
+        while (refs + BlobRef.BYTES <= size && MEMORY.get(JAVA_BYTE, operand + refs) == BlobRef.KIND) {
+            refs += BlobRef.BYTES;
+        }
+        return refs;
     }
 
     /** Returns the new size. Reducing never adds bytes. */
     private static long reduceInPlace(long address, long size) {
         try {
-            byte[] joined = new byte[Math.toIntExact(size)];
-            MemorySegment.copy(MEMORY, JAVA_BYTE, address, joined, 0, joined.length);
-            ByteWriter reduced = new ByteWriter(joined.length + Long.SIZE);
-            Entries.reduce(joined, 0, joined.length, reduced);
-            MemorySegment.copy(reduced.buffer(), 0, MEMORY.asSlice(address, size), JAVA_BYTE, 0, reduced.size());
+            MemorySegment joined = MEMORY.asSlice(address, size);
+            if (size > MAX_COPIED_BYTES) {
+                return reduceInPasses(joined);
+            }
+            ByteWriter reduced = new ByteWriter((int) size + Long.SIZE);
+            Entries.reduce(joined.toArray(JAVA_BYTE), 0, (int) size, reduced);
+            MemorySegment.copy(reduced.buffer(), 0, joined, JAVA_BYTE, 0, reduced.size());
             return reduced.size();
         } catch (RuntimeException | OutOfMemoryError e) {
             // Throwing into native code would abort the process, and the joined entries mean just the same.
             return size;
+        }
+    }
+
+    private static long reduceInPasses(MemorySegment joined) {
+        Reduction entries = new LargeRecord(List.of(EntrySource.of(joined.asByteBuffer()))).reduceQuickly();
+        // Not straight into place, where a failure would leave neither the old entries nor the new.
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment reduced = arena.allocate(entries.sizeBytes());
+            long at = 0;
+            for (ByteWriter some = new ByteWriter(); entries.appendSome(1, some); some.clear()) {
+                MemorySegment.copy(some.buffer(), 0, reduced, JAVA_BYTE, at, some.size());
+                at += some.size();
+            }
+            joined.copyFrom(reduced);
+            return at;
         }
     }
 

@@ -4,12 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDBException;
 import tideline.store.run.Cursor;
 
 /** Sorted files that no reader sees until they are ingested. Several threads may write at once. */
@@ -19,6 +20,7 @@ public final class Staging implements AutoCloseable {
     private final Path cacheFolder;
     private final Shared database;
     private final Queue<Path> files = new ConcurrentLinkedQueue<>();
+    private volatile boolean hasBlobs;
 
     Staging(Options options, Supplier<Path> newFile, Path cacheFolder, Shared database) {
         this.options = options;
@@ -27,10 +29,16 @@ public final class Staging implements AutoCloseable {
         this.database = database;
     }
 
-    /** Writes all of a cursor's rows as one file. If that fails, nothing of it is kept. */
+    /** Adds all of a cursor's rows to what the store has. If that fails, nothing of them is kept. */
     public void write(Cursor rows) {
-        if (rows.next()) {
-            files.add(writeFile((writer, file) -> writer.writeRows(file, rows)));
+        write(out -> mergeAll(rows, out));
+    }
+
+    /** Lends a writer. If that fails, nothing that it was given is kept. */
+    public void write(Consumer<RowWriter> contents) {
+        try (RowWriter out = new RowWriter(options, newFile)) {
+            contents.accept(out);
+            keep(out);
         }
     }
 
@@ -42,14 +50,26 @@ public final class Staging implements AutoCloseable {
     public void writeCached(String name, Supplier<Cursor> source) {
         Path cached = cacheFolder.resolve(name + ".sst");
         if (!Files.exists(cached)) {
-            Cursor rows = source.get();
-            if (!rows.next()) {
-                return;
+            try (RowWriter out = new RowWriter(options, newFile)) {
+                mergeAll(source.get(), out);
+                // Rows and their blobs are two files, of which a crash could leave one, so they are never cached.
+                if (out.hasBlobs()) {
+                    keep(out);
+                    return;
+                }
+                List<Path> written = out.finish();
+                if (written.isEmpty()) {
+                    return;
+                }
+                // Only a file that is whole and synced gets the name.
+                move(written.getFirst(), cached);
             }
-            // Only a file that is whole and synced gets the name.
-            move(writeFile((writer, file) -> writer.writeRows(file, rows)), cached);
         }
         files.add(cached);
+    }
+
+    public boolean hasBlobs() {
+        return hasBlobs;
     }
 
     public void clearCache() {
@@ -61,10 +81,6 @@ public final class Staging implements AutoCloseable {
     public void close() {
         files.stream().filter(file -> !file.startsWith(cacheFolder)).forEach(Staging::discard);
         database.release();
-    }
-
-    void writeValue(byte[] key, byte[] value) {
-        files.add(writeFile((writer, file) -> writer.writeValue(file, key, value)));
     }
 
     Stream<Path> files() {
@@ -88,7 +104,7 @@ public final class Staging implements AutoCloseable {
         }
     }
 
-    private static void discard(Path file) {
+    static void discard(Path file) {
         try {
             Files.deleteIfExists(file);
         } catch (IOException e) {
@@ -96,25 +112,16 @@ public final class Staging implements AutoCloseable {
         }
     }
 
-    private interface Contents {
-        void writeTo(TableWriter writer, Path file) throws RocksDBException, IOException;
+    private static void mergeAll(Cursor rows, RowWriter out) {
+        while (rows.next()) {
+            out.merge(rows);
+        }
     }
 
-    private Path writeFile(Contents contents) {
-        Path file = newFile.get();
-        boolean written = false;
-        try (TableWriter writer = new TableWriter(options)) {
-            contents.writeTo(writer, file);
-            written = true;
-            return file;
-        } catch (RocksDBException e) {
-            throw Failures.of(e);
-        } catch (IOException e) {
-            throw Failures.of(e);
-        } finally {
-            if (!written) {
-                discard(file);
-            }
+    private void keep(RowWriter out) {
+        files.addAll(out.finish());
+        if (out.hasBlobs()) {
+            hasBlobs = true;
         }
     }
 }

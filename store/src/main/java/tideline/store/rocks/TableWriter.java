@@ -8,14 +8,19 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
-import tideline.store.run.Cursor;
 
-/** Writes one sorted file, on one thread. Rows go in through the C API, which costs a third less than JNI's copies. */
+/**
+ * Writes one sorted file, on one thread, or none if it is given nothing. Rows go in through the C API, which costs a
+ * third less than JNI's copies.
+ */
 final class TableWriter implements AutoCloseable {
     private static final MethodHandle MERGE = Native.procedure("rocksdb_sstfilewriter_merge", 6);
     private static final MethodHandle PUT = Native.procedure("rocksdb_sstfilewriter_put", 6);
@@ -29,6 +34,8 @@ final class TableWriter implements AutoCloseable {
 
     private final Arena arena = Arena.ofConfined();
     private final EnvOptions envOptions = new EnvOptions().setBytesPerSync(1 << 20);
+    private final Options options;
+    private final Supplier<Path> newFile;
     private final SstFileWriter writer;
 
     /** The C API's writer, which is a struct that holds only a pointer to the real one. */
@@ -36,18 +43,84 @@ final class TableWriter implements AutoCloseable {
 
     private final MemorySegment error = arena.allocate(JAVA_LONG);
     private MemorySegment row = arena.allocate(1 << 12);
+    private @Nullable Path file;
+    private boolean released;
 
-    TableWriter(Options options) {
+    TableWriter(Options options, Supplier<Path> newFile) {
+        this.options = options;
+        this.newFile = newFile;
         writer = new SstFileWriter(envOptions, options);
         handle = arena.allocateFrom(JAVA_LONG, writer.getNativeHandle());
-        keepInPageCache(options);
+    }
+
+    /** Adds an operand. Its key and its value lie side by side. */
+    void merge(byte[] bytes, int from, int keySize, int valueSize) {
+        add(false, bytes, from, keySize, valueSize);
+    }
+
+    /** Adds a value, to take the place of what the store has. */
+    void put(byte[] bytes, int from, int keySize, int valueSize) {
+        add(true, bytes, from, keySize, valueSize);
+    }
+
+    void delete(byte[] key) {
+        open();
+        try {
+            writer.delete(key);
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
+    }
+
+    boolean isEmpty() {
+        return file == null;
+    }
+
+    /** Makes the file durable. */
+    void finish() {
+        try {
+            if (file != null) {
+                writer.finish();
+            }
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
+    }
+
+    /** Hands over the finished file. */
+    Optional<Path> release() {
+        released = true;
+        return Optional.ofNullable(file);
+    }
+
+    /** Deletes the file, unless it was handed over. */
+    @Override
+    public void close() {
+        writer.close();
+        envOptions.close();
+        arena.close();
+        if (file != null && !released) {
+            Staging.discard(file);
+        }
+    }
+
+    private void open() {
+        if (file == null) {
+            keepInPageCache();
+            file = newFile.get();
+            try {
+                writer.open(file.toString());
+            } catch (RocksDBException e) {
+                throw Failures.of(e);
+            }
+        }
     }
 
     /**
      * As Java and C make it, a writer has the kernel forget what it wrote. The newest rows are those read most, and they
      * would come from a disk that a catch-up keeps busy. Only C++ can ask otherwise, so the writer is made again in place.
      */
-    private void keepInPageCache(Options options) {
+    private void keepInPageCache() {
         if (Stream.of(DESTRUCTOR, CONSTRUCTOR, BYTE_ORDER).allMatch(Native::has)) {
             long self = writer.getNativeHandle();
             Object order = Native.call(Native.function(BYTE_ORDER, 0));
@@ -64,42 +137,20 @@ final class TableWriter implements AutoCloseable {
         }
     }
 
-    /** Writes the row that a cursor is on and all that follow. Durable. */
-    void writeRows(Path file, Cursor rows) throws RocksDBException, IOException {
-        writer.open(file.toString());
-        do {
-            add(rows);
-        } while (rows.next());
-        writer.finish();
-    }
-
-    /** Writes one value, to take the place of what the store has. Durable. */
-    void writeValue(Path file, byte[] key, byte[] value) throws RocksDBException {
-        writer.open(file.toString());
-        writer.put(key, value);
-        writer.finish();
-    }
-
-    @Override
-    public void close() {
-        writer.close();
-        envOptions.close();
-        arena.close();
-    }
-
-    private void add(Cursor rows) throws IOException {
-        if (rows.rowSize() > row.byteSize()) {
-            row = arena.allocate(2L * rows.rowSize());
+    private void add(boolean replaces, byte[] bytes, int from, int keySize, int valueSize) {
+        open();
+        if (keySize + valueSize > row.byteSize()) {
+            row = arena.allocate(2L * (keySize + valueSize));
         }
-        MemorySegment.copy(rows.bytes(), rows.keyFrom(), row, JAVA_BYTE, 0, rows.rowSize());
+        MemorySegment.copy(bytes, from, row, JAVA_BYTE, 0, keySize + valueSize);
         long key = row.address();
-        long keySize = rows.keySize();
-        long stateSize = rows.stateSize();
         try {
-            if (rows.isWhole()) {
-                PUT.invokeExact(handle.address(), key, keySize, key + keySize, stateSize, error.address());
+            if (replaces) {
+                PUT.invokeExact(
+                        handle.address(), key, (long) keySize, key + keySize, (long) valueSize, error.address());
             } else {
-                MERGE.invokeExact(handle.address(), key, keySize, key + keySize, stateSize, error.address());
+                MERGE.invokeExact(
+                        handle.address(), key, (long) keySize, key + keySize, (long) valueSize, error.address());
             }
         } catch (Throwable e) {
             throw new IllegalStateException("a native call failed", e);
@@ -108,7 +159,7 @@ final class TableWriter implements AutoCloseable {
         if (message != 0) {
             IOException failure = new IOException(Native.MEMORY.getString(message));
             Native.call(FREE, message);
-            throw failure;
+            throw Failures.of(failure);
         }
     }
 }

@@ -1,29 +1,43 @@
 package tideline.store.run;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
 
-/** Walks rows in ascending order of key. It starts before the first, and a row is valid until the next step. */
+/**
+ * Walks rows in ascending order of key. It starts before the first, and a row is valid until the next step. A row's key
+ * and entries lie side by side in {@link #bytes}, unless it is {@link #large}: then only its key does.
+ */
 public abstract class Cursor {
     private byte[] bytes = {};
     private int keyFrom;
     private int stateFrom;
     private int end;
+    private @Nullable LargeRecord large;
 
     /** Steps to the next row, if there is one. */
     public abstract boolean next();
-
-    /** Whether the row is all there is of its record, and so takes the place of what a store has. */
-    public boolean isWhole() {
-        return false;
-    }
 
     protected final void show(byte[] bytes, int keyFrom, int stateFrom, int end) {
         this.bytes = bytes;
         this.keyFrom = keyFrom;
         this.stateFrom = stateFrom;
         this.end = end;
+        this.large = null;
+    }
+
+    protected final void showLarge(byte[] key, LargeRecord record) {
+        show(key, 0, key.length, key.length);
+        large = record;
+    }
+
+    /** The row's entries, if they are too many for an array. */
+    public final @Nullable LargeRecord large() {
+        return large;
     }
 
     public final byte[] bytes() {
@@ -43,11 +57,14 @@ public abstract class Cursor {
     }
 
     public final int stateSize() {
+        if (large != null) {
+            throw new IllegalStateException("a large row's entries are in no array");
+        }
         return end - stateFrom;
     }
 
     public final int rowSize() {
-        return end - keyFrom;
+        return keySize() + stateSize();
     }
 
     public final Key key() {
@@ -58,13 +75,18 @@ public abstract class Cursor {
         return Arrays.copyOfRange(bytes, keyFrom, stateFrom);
     }
 
-    public final RecordState state() {
-        return new RecordState(Arrays.copyOfRange(bytes, stateFrom, end));
+    public final StoredRecord state() {
+        return large != null ? large : new RecordState(Arrays.copyOfRange(bytes, stateFrom, end));
     }
 
     public final boolean keyStartsWith(byte[] prefix) {
         return keySize() >= prefix.length
                 && Arrays.equals(bytes, keyFrom, keyFrom + prefix.length, prefix, 0, prefix.length);
+    }
+
+    /** The entries in {@link #bytes}, in a form that outlasts the next step. */
+    EntrySource lastingState() {
+        return EntrySource.of(Arrays.copyOfRange(bytes, stateFrom, end), 0, stateSize());
     }
 
     final int compareKeyTo(Cursor other) {

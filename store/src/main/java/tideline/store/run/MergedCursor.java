@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
+import tideline.record.merge.LargeRecord;
 
 /** Walks several cursors as one, and merges the rows that share a key. A tournament tree picks the lowest key. */
 public final class MergedCursor extends Cursor {
@@ -40,20 +41,34 @@ public final class MergedCursor extends Cursor {
         }
         int keySize = lowest.keySize();
         row.clear();
-        row.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
-        lowest = advance(lowest);
-        if (lowest != null && hasSameKey(lowest, keySize)) {
-            joined.clear();
-            joined.add(row.buffer(), keySize, row.size() - keySize);
-            for (; lowest != null && hasSameKey(lowest, keySize); lowest = advance(lowest)) {
-                joined.add(lowest.bytes(), lowest.stateFrom(), lowest.stateSize());
-            }
-            byte[] key = Arrays.copyOf(row.buffer(), keySize);
-            row.clear();
-            joined.reduceTo(row.raw(key));
+        if (lowest.large() != null || lowest.stateSize() > LargeRecord.THRESHOLD_BYTES) {
+            row.raw(lowest.bytes(), lowest.keyFrom(), keySize);
+        } else {
+            row.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
+            lowest = advance(lowest);
         }
-        show(row.buffer(), 0, keySize, row.size());
+        if (lowest != null && hasSameKey(lowest, keySize)) {
+            join(lowest, keySize);
+        } else {
+            show(row.buffer(), 0, keySize, row.size());
+        }
         return true;
+    }
+
+    /** Shows what {@link #row} has so far, together with the rows of the same key from this input on. */
+    private void join(Cursor first, int keySize) {
+        joined.clear();
+        joined.start(row.buffer(), keySize, row.size() - keySize);
+        for (Cursor input = first; input != null && hasSameKey(input, keySize); input = advance(input)) {
+            joined.add(input);
+        }
+        if (joined.large() instanceof LargeRecord large) {
+            showLarge(Arrays.copyOf(row.buffer(), keySize), large);
+        } else {
+            row.truncate(keySize);
+            joined.reduceTo(row);
+            show(row.buffer(), 0, keySize, row.size());
+        }
     }
 
     private boolean hasSameKey(Cursor other, int keySize) {

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
 
 /**
  * Immutable rows with distinct keys, in order. One array holds them all, so the collector has nothing to trace, and
@@ -43,7 +45,11 @@ public final class Run {
         Cursor merged = new MergedCursor(runs.stream().map(Run::cursor).toList());
         while (merged.next()) {
             rows.startKey().raw(merged.bytes(), merged.keyFrom(), merged.keySize());
-            rows.startState().raw(merged.bytes(), merged.stateFrom(), merged.stateSize());
+            if (merged.large() instanceof LargeRecord large) {
+                large.reduceQuickly().appendAll(rows.startState());
+            } else {
+                rows.startState().raw(merged.bytes(), merged.stateFrom(), merged.stateSize());
+            }
         }
         return rows.toRun();
     }
@@ -93,7 +99,7 @@ public final class Run {
     private void appendState(byte[] key, Joined out) {
         int row = firstAtOrAfter(key);
         if (row < size() && compare(row, key) == 0) {
-            out.add(bytes, bound(2 * row + 1), bound(2 * row + 2) - bound(2 * row + 1));
+            out.add(EntrySource.of(bytes, bound(2 * row + 1), bound(2 * row + 2) - bound(2 * row + 1)));
         }
     }
 
@@ -118,6 +124,11 @@ public final class Run {
                 show(bytes, bound(2 * row), bound(2 * row + 1), bound(2 * row + 2));
                 row++;
                 return true;
+            }
+
+            @Override
+            EntrySource lastingState() {
+                return EntrySource.of(bytes, stateFrom(), stateSize());
             }
         };
     }

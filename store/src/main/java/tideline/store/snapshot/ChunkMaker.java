@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
@@ -40,7 +40,7 @@ public final class ChunkMaker implements SnapshotReader {
     private final Workers workers;
     private final long snapshot = ThreadLocalRandom.current().nextLong();
     private final Iterator<KeyRange> ranges;
-    private final Queue<CompletableFuture<List<Packed>>> started = new ArrayDeque<>();
+    private final Queue<PageQueue> started = new ArrayDeque<>();
     private final Queue<Packed> ready = new ArrayDeque<>();
     private long chunks;
     private long takenBytes;
@@ -76,15 +76,15 @@ public final class ChunkMaker implements SnapshotReader {
 
     @Override
     public @Nullable SnapshotChunk nextChunk() {
-        while (ranges.hasNext() && started.size() < 2 * threads) {
-            KeyRange range = ranges.next();
-
-            started.add(workers.supply(() -> pack(range)));
-        }
-        if (ready.isEmpty() && !started.isEmpty()) {
+        startRanges();
+        while (ready.isEmpty() && !started.isEmpty()) {
             // A range that failed stays first in line, so that no later call can pass over it.
-            ready.addAll(Workers.await(started.element()));
-            started.poll();
+            if (started.element().take() instanceof Packed page) {
+                ready.add(page);
+            } else {
+                started.remove();
+                startRanges();
+            }
         }
         if (ready.isEmpty() && !ended) {
             ready.add(new Packed(Kind.END, new byte[0]));
@@ -95,8 +95,16 @@ public final class ChunkMaker implements SnapshotReader {
 
     @Override
     public void close() {
+        started.forEach(PageQueue::end);
         workers.close();
         source.close();
+    }
+
+    private void startRanges() {
+        while (ranges.hasNext() && started.size() < 2 * threads) {
+            KeyRange range = ranges.next();
+            started.add(new PageQueue(workers, out -> pack(range, out)));
+        }
     }
 
     private SnapshotChunk nextPieceOf(Packed first) {
@@ -114,9 +122,10 @@ public final class ChunkMaker implements SnapshotReader {
         return new SnapshotChunk(chunk.toBytes(), isLast ? first.completeBefore() : null);
     }
 
-    private List<Packed> pack(KeyRange range) {
-        return source.readFrom(
-                range.from(),
-                rows -> pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows), range.until()));
+    private void pack(KeyRange range, Consumer<Packed> out) {
+        source.readFrom(range.from(), rows -> {
+            pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows), range.until(), out);
+            return range;
+        });
     }
 }

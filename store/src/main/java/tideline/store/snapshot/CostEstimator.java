@@ -3,8 +3,8 @@ package tideline.store.snapshot;
 import java.util.List;
 import tideline.clock.ByteWriter;
 import tideline.clock.Horizon;
-import tideline.record.merge.Entries;
 import tideline.record.merge.Heads;
+import tideline.record.merge.LargeRecord;
 import tideline.record.merge.PageWriter;
 import tideline.store.SnapshotCost;
 import tideline.store.run.Cursor;
@@ -31,19 +31,17 @@ public final class CostEstimator {
     private static final long NANOS_PER_BYTE_PACKED = 10;
 
     private final RowSource source;
-    private final Horizon base;
     private final Heads heads;
     private final int pageBytes;
     private final ByteWriter text = new ByteWriter();
-    private final ByteWriter trimmed = new ByteWriter();
-    private final ByteWriter lacking = new ByteWriter();
+    private final LackingEntries lacking;
     private PageWriter page;
     private long packedBytes;
     private long workNanos;
 
     private CostEstimator(RowSource source, Horizon base, int pageBytes) {
         this.source = source;
-        this.base = base;
+        this.lacking = new LackingEntries(base, pageBytes);
         this.heads = new Heads(source.applied());
         this.pageBytes = pageBytes;
         this.page = new PageWriter(heads, text);
@@ -82,26 +80,26 @@ public final class CostEstimator {
                 }
                 uncheckedBytes = 0;
             }
-            uncheckedBytes += rows.rowSize();
+            uncheckedBytes += sizeOf(rows);
             add(rows);
         } while (rows.next() && range.reaches(rows));
         return source.storedBytes(range);
     }
 
     private void add(Cursor row) {
-        trimmed.clear();
-        Entries.appendLacking(row.bytes(), row.stateFrom(), row.stateSize(), base, trimmed);
-        lacking.clear();
-        Entries.reduce(trimmed.buffer(), 0, trimmed.size(), lacking);
-        workNanos += NANOS_PER_ROW_READ + NANOS_PER_BYTE_READ * row.rowSize() + NANOS_PER_BYTE_PACKED * lacking.size();
-        for (int from = 0; from < lacking.size(); ) {
-            if (page.sizeBytes() >= pageBytes) {
+        workNanos += NANOS_PER_ROW_READ + NANOS_PER_BYTE_READ * sizeOf(row);
+        lacking.start(row);
+        for (boolean isFirst = true; lacking.next(); isFirst = false) {
+            if (!isFirst || page.sizeBytes() >= pageBytes) {
                 packedBytes += page.pack().length;
                 page = new PageWriter(heads, text);
             }
-            int size = Entries.firstEntries(lacking.buffer(), from, lacking.size() - from, pageBytes);
-            page.add(row.bytes(), row.keyFrom(), row.keySize(), lacking.buffer(), from, size);
-            from += size;
+            lacking.addTo(page, row);
+            workNanos += NANOS_PER_BYTE_PACKED * lacking.sizeBytes();
         }
+    }
+
+    private static long sizeOf(Cursor row) {
+        return row.large() instanceof LargeRecord large ? large.sizeBytes() : row.rowSize();
     }
 }

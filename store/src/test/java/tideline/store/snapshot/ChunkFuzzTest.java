@@ -50,7 +50,7 @@ class ChunkFuzzTest {
             CheckedRows rows = new CheckedRows(
                     List.of(unpack(packed == null ? new byte[0] : packed)).iterator());
             while (rows.next()) {
-                states.add(rows.state());
+                states.add((RecordState) rows.state());
                 again.add(
                         rows.bytes(), rows.keyFrom(), rows.keySize(), rows.bytes(), rows.stateFrom(), rows.stateSize());
             }
@@ -60,7 +60,7 @@ class ChunkFuzzTest {
         CheckedRows passedOn = new CheckedRows(List.of(unpack(again.pack())).iterator());
         for (RecordState state : states) {
             passedOn.next();
-            assertEquals(sortedEntries(state), sortedEntries(passedOn.state()));
+            assertEquals(sortedEntries(state), sortedEntries((RecordState) passedOn.state()));
             assertEquals(state.visible(passedOn.key()), state.merge(state).visible(passedOn.key()));
         }
         assertFalse(passedOn.next());

@@ -5,20 +5,20 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tideline.record.DiskFullException;
 
-/** The thread that flushes when asked to, and once a minute anyway so that a quiet replica stays small. */
-final class Flusher implements AutoCloseable {
+/** A thread that does one task when asked to, and once a minute anyway so that a quiet replica stays small. */
+final class BackgroundTask implements AutoCloseable {
     private static final long IDLE_SECONDS = 60;
     private static final long FULL_DISK_SECONDS = 1;
 
-    private final Runnable flush;
+    private final Runnable task;
     private final Semaphore requests = new Semaphore(0);
     private final Thread thread;
     private volatile boolean closed;
     private volatile @Nullable RuntimeException failure;
 
-    Flusher(Runnable flush) {
-        this.flush = flush;
-        thread = Thread.ofPlatform().name("store-flush").daemon().start(this::run);
+    BackgroundTask(String name, Runnable task) {
+        this.task = task;
+        thread = Thread.ofPlatform().name(name).daemon().start(this::run);
     }
 
     void request() {
@@ -47,7 +47,7 @@ final class Flusher implements AutoCloseable {
         try {
             while (awaitRequest()) {
                 try {
-                    flush.run();
+                    task.run();
                 } catch (DiskFullException _) {
                     TimeUnit.SECONDS.sleep(FULL_DISK_SECONDS);
                 }

@@ -1,0 +1,32 @@
+package tideline.record.merge;
+
+import java.nio.ByteBuffer;
+
+/** A string of whole entries that can be read a stretch at a time, so that it need not be on the heap. Never changes. */
+public interface EntrySource {
+    long sizeBytes();
+
+    /** At least one byte, starting at a position below the size. The caller may move the buffer, but not write to it. */
+    ByteBuffer from(long position);
+
+    /** Shares the bytes. */
+    static EntrySource of(byte[] bytes, int offset, int length) {
+        return of(ByteBuffer.wrap(bytes, offset, length));
+    }
+
+    /** Shares the bytes that remain in a buffer. */
+    static EntrySource of(ByteBuffer buffer) {
+        ByteBuffer bytes = buffer.slice();
+        return new EntrySource() {
+            @Override
+            public long sizeBytes() {
+                return bytes.capacity();
+            }
+
+            @Override
+            public ByteBuffer from(long position) {
+                return bytes.slice((int) position, bytes.capacity() - (int) position);
+            }
+        };
+    }
+}

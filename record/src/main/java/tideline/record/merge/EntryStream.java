@@ -1,0 +1,112 @@
+package tideline.record.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Horizon;
+
+/**
+ * One pass over a {@link LargeRecord}'s entries. A version comes with its names but without its values, which are read
+ * only on request. Every pass numbers the entries and their cells alike, so one pass can leave marks for another.
+ */
+final class EntryStream {
+    /** A shorter value costs less to keep than to fetch again. */
+    private static final int MAX_KEPT_VALUE_BYTES = 64;
+
+    private final Iterator<EntrySource> sources;
+    private final @Nullable Horizon leftOut;
+    private @Nullable SourceReader in;
+    private long entryEnd;
+    private long number;
+    private long cellNumber;
+    private long nextNumber;
+
+    /** @param leftOut the writes whose entries are passed over */
+    EntryStream(List<EntrySource> sources, @Nullable Horizon leftOut) {
+        this.sources = sources.iterator();
+        this.leftOut = leftOut;
+    }
+
+    /** Null after the last. */
+    @Nullable
+    Entry next() {
+        while (true) {
+            SourceReader reader = nextEntry();
+            if (reader == null) {
+                return null;
+            }
+            int kind = reader.oneByte();
+            number = nextNumber++;
+            cellNumber = nextNumber;
+            Entry entry = kind == Removal.KIND ? readRemoval(reader) : readVersion(kind, reader);
+            if (leftOut == null || !entry.isKnownTo(leftOut)) {
+                return entry;
+            }
+        }
+    }
+
+    /** Of the entry just read. A version's cells have the numbers that follow. */
+    long number() {
+        return number;
+    }
+
+    /** The version's next value. */
+    Slice readValue() {
+        cellNumber++;
+        return requireNonNull(in).slice();
+    }
+
+    void skipValue() {
+        SourceReader reader = requireNonNull(in);
+        long size = Math.max(0, reader.varLong() - 1);
+        reader.seek(reader.position() + size);
+        cellNumber++;
+    }
+
+    /** Steps over the version's next value, and says where it lies. */
+    StoredCell locateValue(Version head) {
+        SourceReader reader = requireNonNull(in);
+        int size = (int) reader.varLong() - 1;
+        long position = reader.position();
+        byte[] kept = size >= 0 && size <= MAX_KEPT_VALUE_BYTES ? reader.raw(size) : null;
+        reader.seek(position + Math.max(0, size));
+        return new StoredCell(head, number, cellNumber++, reader.source(), position, size, kept);
+    }
+
+    private @Nullable SourceReader nextEntry() {
+        if (in != null) {
+            in.seek(entryEnd);
+        }
+        while (in == null || !in.hasMore()) {
+            if (!sources.hasNext()) {
+                return null;
+            }
+            in = new SourceReader(sources.next());
+            entryEnd = 0;
+        }
+        return in;
+    }
+
+    private Removal readRemoval(SourceReader reader) {
+        Removal removal =
+                new Removal(reader.fixedLong(), reader.varLong(), reader.fixedLong(), reader.varLong(), reader.slice());
+        entryEnd = reader.position();
+        return removal;
+    }
+
+    private Version readVersion(int kind, SourceReader reader) {
+        long stamp = reader.fixedLong();
+        long clock = reader.fixedLong();
+        long tick = reader.varLong();
+        int namesSize = (int) reader.varLong();
+        long valuesSize = reader.varLong();
+        byte[] names = reader.raw(namesSize);
+        entryEnd = reader.position() + valuesSize;
+        for (int at = 0; at < namesSize; at = Slice.endOf(names, at)) {
+            nextNumber++;
+        }
+        return new Version(kind, stamp, clock, tick, new Slice(names, 0, namesSize), Slice.NONE);
+    }
+}

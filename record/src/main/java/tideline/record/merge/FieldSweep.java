@@ -1,0 +1,125 @@
+package tideline.record.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a {@link LargeRecord}'s fields in order of name, each merged. Entries lie in no such order, so it goes through
+ * them all and keeps a <em>window</em>: the lowest names not yet given, as many as fit in its memory. A window holds
+ * the places of values and not the values, so only a record with very many fields takes more than one pass.
+ */
+final class FieldSweep {
+    private final LargeRecord record;
+    private final Predicate<Slice> isWanted;
+    private final Garbage garbage;
+    private final NavigableMap<Slice, FieldEntries> window = new TreeMap<>(Slice::compareAsText);
+
+    /** The last name given, and the lowest that this pass had no room for. Both lie outside the window. */
+    private @Nullable Slice floor;
+
+    private @Nullable Slice ceiling;
+    private long windowBytes;
+    private int passes;
+
+    FieldSweep(LargeRecord record, Predicate<Slice> isWanted, Garbage garbage) {
+        this.record = record;
+        this.isWanted = isWanted;
+        this.garbage = garbage;
+    }
+
+    /** Null after the last. The claims that the record exists come first, under no name. */
+    @Nullable
+    FieldEntries next() {
+        if (window.isEmpty() && (passes == 0 || ceiling != null)) {
+            fillWindow();
+        }
+        if (window.isEmpty()) {
+            return null;
+        }
+        FieldEntries field = window.pollFirstEntry().getValue();
+        floor = field.name();
+        field.reduce();
+        return field;
+    }
+
+    /** Whether the next field would take one pass more than so many. */
+    boolean hasUsedUp(int allowedPasses) {
+        return window.isEmpty() && passes >= allowedPasses;
+    }
+
+    private void fillWindow() {
+        passes++;
+        ceiling = null;
+        windowBytes = 0;
+        EntryStream entries = record.entries();
+        for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+            switch (entry) {
+                case Version version -> addCells(version, entries);
+                case Removal removal -> addRemoval(removal, entries.number());
+            }
+        }
+    }
+
+    private void addCells(Version version, EntryStream entries) {
+        if (record.tombstones().hide(version)) {
+            return;
+        }
+        Version head = version.with(Slice.NONE, Slice.NONE);
+        byte[] names = version.names().bytes();
+        int skipped = 0;
+        for (int from = 0, to; from < names.length; from = to) {
+            to = Slice.endOf(names, from);
+            Slice name = new Slice(names, from, to);
+            if (!belongs(name)) {
+                // Put off, so that a version with nothing in the window has none of its values fetched.
+                skipped++;
+                continue;
+            }
+            for (; skipped > 0; skipped--) {
+                entries.skipValue();
+            }
+            FieldEntries field = fieldOf(name);
+            long before = field.heapBytes();
+            field.add(entries.locateValue(head));
+            grow(field.heapBytes() - before);
+        }
+    }
+
+    private void addRemoval(Removal removal, long number) {
+        if (!removal.field().isNone() && belongs(removal.field())) {
+            FieldEntries field = fieldOf(removal.field());
+            long before = field.heapBytes();
+            field.add(removal, number);
+            grow(field.heapBytes() - before);
+        }
+    }
+
+    private boolean belongs(Slice name) {
+        return (floor == null || name.compareAsText(floor) > 0)
+                && (ceiling == null || name.compareAsText(ceiling) < 0)
+                && isWanted.test(name);
+    }
+
+    private FieldEntries fieldOf(Slice name) {
+        FieldEntries field = window.get(name);
+        if (field == null) {
+            field = new FieldEntries(name.copy(), record.tombstones(), garbage);
+            window.put(field.name(), field);
+            windowBytes += field.heapBytes();
+        }
+        return field;
+    }
+
+    private void grow(long bytes) {
+        windowBytes += bytes;
+        while (windowBytes > record.windowBytes() && window.size() > 1) {
+            FieldEntries last = requireNonNull(window.pollLastEntry()).getValue();
+            windowBytes -= last.heapBytes();
+            ceiling = last.name();
+        }
+    }
+}

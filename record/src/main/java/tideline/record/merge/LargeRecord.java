@@ -1,0 +1,86 @@
+package tideline.record.merge;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Horizon;
+import tideline.record.Key;
+import tideline.record.Merged;
+
+/**
+ * A record whose entries are too many to merge on the heap. Patches can make one larger than any memory, so it is only
+ * ever read in passes, which hold one entry, a window of names, and a little for each clock. For one thread at a time,
+ * and only while its sources can be read.
+ */
+public final class LargeRecord implements StoredRecord {
+    /** Merging entries on the heap takes up to twenty times their size, so any more than this make a large record. */
+    public static final int THRESHOLD_BYTES = 512 << 10;
+
+    /** A few dozen threads may each have a window. */
+    private static final long WINDOW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 160, 1 << 20, 64 << 20);
+
+    private static final int QUICK_PASSES = 4;
+
+    private final List<EntrySource> sources;
+    private final @Nullable Horizon leftOut;
+    private final long windowBytes;
+    private @Nullable RecordTombstones tombstones;
+
+    public LargeRecord(List<EntrySource> sources) {
+        this(sources, WINDOW_BYTES);
+    }
+
+    public LargeRecord(List<EntrySource> sources, long windowBytes) {
+        this(List.copyOf(sources), null, windowBytes);
+    }
+
+    private LargeRecord(List<EntrySource> sources, @Nullable Horizon leftOut, long windowBytes) {
+        this.sources = sources;
+        this.leftOut = leftOut;
+        this.windowBytes = windowBytes;
+    }
+
+    public List<EntrySource> sources() {
+        return sources;
+    }
+
+    /** Of the entries, garbage included. */
+    public long sizeBytes() {
+        return sources.stream().mapToLong(EntrySource::sizeBytes).sum();
+    }
+
+    /** Its body and conflicts are read from the sources as they are iterated. */
+    @Override
+    public @Nullable Merged visible(Key key) {
+        return StreamedValues.merge(this, key);
+    }
+
+    /** Free of all garbage, in a time that grows with the square of the number of windows. */
+    public Reduction reduce() {
+        return new Reduction(this, Integer.MAX_VALUE);
+    }
+
+    /** In a few passes, which leave garbage only in a record of very many fields. */
+    public Reduction reduceQuickly() {
+        return new Reduction(this, QUICK_PASSES);
+    }
+
+    /** As {@link #reduceQuickly}, for the part that a replica needs if it already holds some writes. */
+    public Reduction reduceLacking(Horizon held) {
+        return new LargeRecord(sources, held, windowBytes).reduceQuickly();
+    }
+
+    EntryStream entries() {
+        return new EntryStream(sources, leftOut);
+    }
+
+    RecordTombstones tombstones() {
+        if (tombstones == null) {
+            tombstones = new RecordTombstones(entries());
+        }
+        return tombstones;
+    }
+
+    long windowBytes() {
+        return windowBytes;
+    }
+}

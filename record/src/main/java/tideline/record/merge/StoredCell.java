@@ -1,0 +1,39 @@
+package tideline.record.merge;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One field of a version in a {@link LargeRecord}, with the place of its value instead of the value.
+ *
+ * @param head the version, without its names and values
+ * @param number as the {@link EntryStream} counts
+ * @param size of the value, or -1 for none
+ * @param kept the value itself, if it is short
+ */
+record StoredCell(
+        Version head,
+        long versionNumber,
+        long number,
+        EntrySource source,
+        long position,
+        int size,
+        byte @Nullable [] kept) {
+    private static final int OBJECT_BYTES = 112;
+
+    boolean hasValue() {
+        return size >= 0;
+    }
+
+    StoredCell blanked() {
+        return new StoredCell(head, versionNumber, number, source, position, -1, null);
+    }
+
+    /** A version of this cell alone. The merge rules ask only whether it has a value, so any will do. */
+    Version asVersion(Slice name) {
+        return head.with(name, hasValue() ? Entries.EXISTS : Slice.NONE);
+    }
+
+    int heapBytes() {
+        return OBJECT_BYTES + (kept == null ? 0 : kept.length);
+    }
+}

@@ -1,0 +1,100 @@
+package tideline.record.merge;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Queue;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merged;
+import tideline.record.Merged.Conflict;
+import tideline.record.StreamedList;
+
+/** Iterates a {@link LargeRecord}'s body or its conflicts, fetching each value only when its turn comes. */
+final class StreamedValues<T> implements Iterator<T> {
+    private final FieldSweep sweep;
+    private final UnaryOperator<List<StoredCell>> choice;
+    private final BiFunction<Field, Tag, T> element;
+    private final Queue<StoredCell> chosen = new ArrayDeque<>();
+    private String name = "";
+    private @Nullable SourceReader lastReader;
+
+    /** @param choice picks among a field's values, which come highest stamp first */
+    private StreamedValues(
+            LargeRecord record, UnaryOperator<List<StoredCell>> choice, BiFunction<Field, Tag, T> element) {
+        this.sweep = new FieldSweep(record, field -> !field.isNone(), Garbage.IGNORED);
+        this.choice = choice;
+        this.element = element;
+    }
+
+    /** One sweep finds whether the record exists, its tag and its counts, and fetches no long value. */
+    static @Nullable Merged merge(LargeRecord record, Key key) {
+        Version newest = null;
+        long fields = 0;
+        long conflicts = 0;
+        FieldSweep sweep = new FieldSweep(record, _ -> true, Garbage.IGNORED);
+        for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
+            List<StoredCell> values = field.values();
+            for (StoredCell value : values) {
+                newest = newest == null || value.head().compareTo(newest) < 0 ? value.head() : newest;
+            }
+            if (!values.isEmpty() && !field.name().isNone()) {
+                fields++;
+                conflicts += values.size() - 1;
+            }
+        }
+        if (newest == null) {
+            return null;
+        }
+        return new Merged(
+                key,
+                newest.tag(),
+                new StreamedList<>(fields, () -> body(record)),
+                new StreamedList<>(conflicts, () -> conflicts(record)));
+    }
+
+    private static Iterator<Field> body(LargeRecord record) {
+        return new StreamedValues<>(record, values -> values.subList(0, 1), (field, _) -> field);
+    }
+
+    private static Iterator<Conflict> conflicts(LargeRecord record) {
+        return new StreamedValues<>(record, values -> values.subList(1, values.size()), Conflict::new);
+    }
+
+    @Override
+    public boolean hasNext() {
+        while (chosen.isEmpty() && sweep.next() instanceof FieldEntries field) {
+            List<StoredCell> values = field.values();
+            if (!values.isEmpty()) {
+                chosen.addAll(choice.apply(values));
+                name = field.name().text();
+            }
+        }
+        return !chosen.isEmpty();
+    }
+
+    @Override
+    public T next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        StoredCell cell = chosen.remove();
+        return element.apply(new Field(name, valueOf(cell)), cell.head().tag());
+    }
+
+    private byte[] valueOf(StoredCell cell) {
+        if (cell.kept() instanceof byte[] kept) {
+            return kept;
+        }
+        if (lastReader == null || !lastReader.source().equals(cell.source())) {
+            lastReader = new SourceReader(cell.source());
+        }
+        lastReader.seek(cell.position());
+        return lastReader.raw(cell.size());
+    }
+}

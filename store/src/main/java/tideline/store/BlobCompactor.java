@@ -1,0 +1,133 @@
+package tideline.store;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
+import tideline.record.merge.Reduction;
+import tideline.store.rocks.BlobKeys;
+import tideline.store.rocks.BlobRef;
+import tideline.store.rocks.Edition;
+import tideline.store.rocks.RowBuffers;
+import tideline.store.rocks.RowWriter;
+import tideline.store.rocks.Staging;
+import tideline.store.rocks.StoredRow;
+import tideline.store.run.Joined;
+import tideline.store.run.Keys;
+
+/**
+ * Does for blobs what RocksDB's compaction does for rows. Flushes and installs only ever add blobs, so this goes round
+ * the records that have any, and rewrites one when that frees half of its bytes or merges blobs of like size. A byte is
+ * thus rewritten a logarithmic number of times. Nothing else deletes a blob.
+ */
+final class BlobCompactor implements AutoCloseable {
+    private static final int ROUND_RECORDS = 4_096;
+    private static final long ROUND_READ_BYTES = 256 << 20;
+
+    /** What a record shrinks to is held until the round ends, if it is small enough to need no blob. */
+    private static final long ROUND_HELD_BYTES = 4 << 20;
+
+    /** After a round that finds nothing to do it rests for so many times as long, since the next will find the same. */
+    private static final int REST_FACTOR = 9;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Rewrite(byte[] key, StoredRow result) {}
+
+    private final Tiers tiers;
+    private final BackgroundTask task;
+    private byte[] lastKey = Keys.first();
+    private long restUntilNanos = System.nanoTime();
+
+    BlobCompactor(Tiers tiers) {
+        this.tiers = tiers;
+        this.task = new BackgroundTask("store-blobs", this::runRound);
+    }
+
+    void request() {
+        if (tiers.hasBlobs()) {
+            task.request();
+        }
+    }
+
+    void requireHealthy() {
+        task.requireHealthy();
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+
+    /** Goes on from where the last round ended. */
+    private void runRound() {
+        long startNanos = System.nanoTime();
+        if (!tiers.hasBlobs() || restUntilNanos - startNanos > 0) {
+            return;
+        }
+        Edition before = tiers.retain().disk().rows();
+        try (Staging staging = tiers.stage()) {
+            List<Rewrite> rewrites = new ArrayList<>();
+            staging.write(out -> rewriteSome(before, out, rewrites));
+            if (rewrites.isEmpty()) {
+                restUntilNanos = startNanos + (1 + REST_FACTOR) * (System.nanoTime() - startNanos);
+                return;
+            }
+            tiers.replaceRows(staging, (now, out) -> rewrites.forEach(rewrite -> swap(rewrite, before, now, out)));
+            task.request();
+        } catch (RowBuffers.TooLargeException _) {
+            // The next round starts after that record.
+        } finally {
+            before.release();
+        }
+    }
+
+    /** The long part, during which flushes go on. */
+    private void rewriteSome(Edition disk, RowWriter out, List<Rewrite> rewrites) {
+        long readBytes = 0;
+        long heldBytes = 0;
+        try (BlobKeys keys = disk.blobKeys()) {
+            if (keys.after(lastKey) == null) {
+                lastKey = Keys.first();
+            }
+            for (int seen = 0;
+                    seen < ROUND_RECORDS && readBytes < ROUND_READ_BYTES && heldBytes < ROUND_HELD_BYTES;
+                    seen++) {
+                if (!(keys.after(lastKey) instanceof byte[] key)) {
+                    return;
+                }
+                lastKey = key;
+                LargeRecord record = new LargeRecord(disk.row(key).sources(key, disk));
+                if (record.sources().size() > 1) {
+                    readBytes += record.sizeBytes();
+                    Reduction live = record.reduce();
+                    if (isFragmented(record) || 2 * live.sizeBytes() <= record.sizeBytes()) {
+                        rewrites.add(new Rewrite(key, out.store(key, live)));
+                        heldBytes += rewrites.getLast().result().entries().remaining();
+                    }
+                }
+            }
+        }
+    }
+
+    /** Whether no blob has much more than half of the bytes. */
+    private static boolean isFragmented(LargeRecord record) {
+        return record.sources().stream().allMatch(source -> 3 * source.sizeBytes() <= 2 * record.sizeBytes());
+    }
+
+    /** Puts the result in the place of what it was made from, and keeps all that the row has gained since. */
+    private static void swap(Rewrite rewrite, Edition before, Edition now, RowWriter out) {
+        StoredRow read = before.row(rewrite.key());
+        StoredRow current = now.row(rewrite.key());
+        List<BlobRef> blobs = new ArrayList<>(current.blobs());
+        blobs.removeAll(new HashSet<>(read.blobs()));
+        blobs.addAll(rewrite.result().blobs());
+        Joined entries = new Joined();
+        entries.add(EntrySource.of(rewrite.result().entries()));
+        if (!current.entries().equals(read.entries())) {
+            entries.add(EntrySource.of(current.entries()));
+        }
+        out.put(rewrite.key(), blobs, entries.toRecord());
+        out.deleteBlobs(rewrite.key(), read.blobs());
+    }
+}

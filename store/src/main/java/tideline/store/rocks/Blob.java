@@ -1,0 +1,33 @@
+package tideline.store.rocks;
+
+import java.nio.ByteBuffer;
+import tideline.record.merge.EntrySource;
+import tideline.store.StoreDamagedException;
+
+/** Reads a blob a chunk at a time, for as long as somebody retains the edition. */
+final class Blob implements EntrySource {
+    private final Edition edition;
+    private final byte[] recordKey;
+    private final BlobRef ref;
+
+    Blob(Edition edition, byte[] recordKey, BlobRef ref) {
+        this.edition = edition;
+        this.recordKey = recordKey;
+        this.ref = ref;
+    }
+
+    @Override
+    public long sizeBytes() {
+        return ref.sizeBytes();
+    }
+
+    @Override
+    public ByteBuffer from(long position) {
+        byte[] chunk = edition.chunk(BlobRef.chunkKey(recordKey, ref.id(), position / BlobRef.CHUNK_BYTES));
+        int offset = (int) (position % BlobRef.CHUNK_BYTES);
+        if (chunk == null || offset >= chunk.length) {
+            throw new StoreDamagedException("the store is damaged: part of a large record is missing");
+        }
+        return ByteBuffer.wrap(chunk, offset, chunk.length - offset);
+    }
+}

@@ -1,0 +1,40 @@
+package tideline.store.rocks;
+
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import tideline.clock.ByteWriter;
+import tideline.store.run.Keys;
+
+/** Finds the records that have blobs, by skipping from one's chunks to the next one's. */
+public final class BlobKeys implements AutoCloseable {
+    private final Slice end = new Slice(Keys.first());
+    private final ReadOptions options;
+    private final RocksIterator iterator;
+
+    BlobKeys(RocksDB db, ReadOptions scans) {
+        options = new ReadOptions(scans).setIterateUpperBound(end);
+        iterator = db.newIterator(options);
+    }
+
+    /** The lowest such record's key above a given one, if any. */
+    public byte @Nullable [] after(byte[] recordKey) {
+        ByteWriter beyond = BlobRef.prefixOf(recordKey);
+        beyond.truncate(beyond.size() - 1);
+        iterator.seek(beyond.oneByte(1).toBytes());
+        if (!iterator.isValid()) {
+            Failures.requireCleanEnd(iterator);
+            return null;
+        }
+        return BlobRef.recordKeyOf(iterator.key());
+    }
+
+    @Override
+    public void close() {
+        iterator.close();
+        options.close();
+        end.close();
+    }
+}

@@ -1,0 +1,159 @@
+package tideline.store.rocks;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.rocksdb.Options;
+import tideline.clock.ByteWriter;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
+import tideline.record.merge.RecordState;
+import tideline.record.merge.Reduction;
+import tideline.record.merge.StoredRecord;
+import tideline.store.run.Cursor;
+
+/** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to a blob. */
+public final class RowWriter implements AutoCloseable {
+    /** Enough for a record that thousands of writers contend for, which is read too often to pay for a second look-up. */
+    private static final int MAX_INLINE_BYTES = 128 << 10;
+
+    private final TableWriter rows;
+    private final TableWriter chunks;
+    private final TableWriter deletedChunks;
+
+    RowWriter(Options options, Supplier<Path> newFile) {
+        rows = new TableWriter(options, newFile);
+        chunks = new TableWriter(options, newFile);
+        deletedChunks = new TableWriter(options, newFile);
+    }
+
+    /** Adds a row's entries to whatever the store has of its record. */
+    public void merge(Cursor row) {
+        if (row.large() == null && row.stateSize() <= MAX_INLINE_BYTES) {
+            rows.merge(row.bytes(), row.keyFrom(), row.keySize(), row.stateSize());
+            return;
+        }
+        byte[] key = row.keyBytes();
+        LargeRecord large = row.large() instanceof LargeRecord given
+                ? given
+                : new LargeRecord(List.of(EntrySource.of(row.bytes(), row.stateFrom(), row.stateSize())));
+        // One source is one run's row or one page's, so it has been reduced already.
+        StoredRow stored = large.sources().size() == 1
+                ? store(key, large.sources().getFirst())
+                : store(key, large.reduceQuickly());
+        ByteWriter out = keyAndValue(key, stored.blobs(), stored.entries());
+        rows.merge(out.buffer(), 0, key.length, out.size() - key.length);
+    }
+
+    /** Replaces a row with references to some blobs, and more entries besides. */
+    public void put(byte[] key, List<BlobRef> blobs, StoredRecord entries) {
+        StoredRow stored = switch (entries) {
+            case RecordState state ->
+                store(key, EntrySource.of(ByteBuffer.wrap(state.reduced().bytes())));
+            case LargeRecord large -> store(key, large.reduceQuickly());
+        };
+        List<BlobRef> all = new ArrayList<>(blobs);
+        all.addAll(stored.blobs());
+        ByteWriter out = keyAndValue(key, all, stored.entries());
+        rows.put(out.buffer(), 0, key.length, out.size() - key.length);
+    }
+
+    /** Returns the entries as a row would hold them, having written a blob if they need one. Writes no row. */
+    public StoredRow store(byte[] key, Reduction entries) {
+        return store(key, out -> entries.appendSome(MAX_INLINE_BYTES, out));
+    }
+
+    /** At most once for a record, and only together with a {@link #put} that no longer refers to them. */
+    public void deleteBlobs(byte[] key, List<BlobRef> blobs) {
+        for (BlobRef blob : blobs.stream()
+                .sorted(Comparator.comparing(BlobRef::id, Long::compareUnsigned))
+                .toList()) {
+            for (long chunk = 0; chunk < blob.chunks(); chunk++) {
+                deletedChunks.delete(BlobRef.chunkKey(key, blob.id(), chunk));
+            }
+        }
+    }
+
+    /** Deletes the files, unless all were finished. */
+    @Override
+    public void close() {
+        tables().forEach(TableWriter::close);
+    }
+
+    /** Makes the files durable, and hands them over. */
+    List<Path> finish() {
+        tables().forEach(TableWriter::finish);
+        return tables().flatMap(table -> table.release().stream()).toList();
+    }
+
+    boolean hasBlobs() {
+        return !chunks.isEmpty();
+    }
+
+    /** Stores a value that is no record's. */
+    void putValue(byte[] key, byte[] value) {
+        rows.put(new ByteWriter().raw(key).raw(value).buffer(), 0, key.length, value.length);
+    }
+
+    private Stream<TableWriter> tables() {
+        return Stream.of(chunks, deletedChunks, rows);
+    }
+
+    private StoredRow store(byte[] key, EntrySource source) {
+        long[] position = {0};
+        return store(key, out -> {
+            if (position[0] == source.sizeBytes()) {
+                return false;
+            }
+            ByteBuffer stretch = source.from(position[0]);
+            int size = Math.min(stretch.remaining(), MAX_INLINE_BYTES);
+            out.raw(stretch.limit(stretch.position() + size));
+            position[0] += size;
+            return true;
+        });
+    }
+
+    /** @param appendMore returns false at the end */
+    private StoredRow store(byte[] key, Predicate<ByteWriter> appendMore) {
+        ByteWriter pending = new ByteWriter();
+        long id = ThreadLocalRandom.current().nextLong();
+        long writtenBytes = 0;
+        while (appendMore.test(pending)) {
+            if (pending.size() > MAX_INLINE_BYTES) {
+                int whole = pending.size() - pending.size() % BlobRef.CHUNK_BYTES;
+                writeChunks(key, id, writtenBytes, pending.buffer(), whole);
+                writtenBytes += whole;
+                byte[] rest = Arrays.copyOfRange(pending.buffer(), whole, pending.size());
+                pending.clear();
+                pending.raw(rest);
+            }
+        }
+        if (writtenBytes == 0) {
+            return new StoredRow(List.of(), ByteBuffer.wrap(pending.toBytes()));
+        }
+        writeChunks(key, id, writtenBytes, pending.buffer(), pending.size());
+        return new StoredRow(List.of(new BlobRef(id, writtenBytes + pending.size())), ByteBuffer.allocate(0));
+    }
+
+    private void writeChunks(byte[] key, long id, long position, byte[] bytes, int size) {
+        for (int from = 0; from < size; from += BlobRef.CHUNK_BYTES) {
+            byte[] chunkKey = BlobRef.chunkKey(key, id, (position + from) / BlobRef.CHUNK_BYTES);
+            int chunkSize = Math.min(BlobRef.CHUNK_BYTES, size - from);
+            ByteWriter chunk = new ByteWriter(chunkKey.length + chunkSize);
+            chunks.put(chunk.raw(chunkKey).raw(bytes, from, chunkSize).buffer(), 0, chunkKey.length, chunkSize);
+        }
+    }
+
+    private static ByteWriter keyAndValue(byte[] key, List<BlobRef> blobs, ByteBuffer entries) {
+        ByteWriter out = new ByteWriter(key.length + BlobRef.BYTES * blobs.size() + entries.remaining()).raw(key);
+        blobs.forEach(blob -> blob.writeTo(out));
+        return out.raw(entries.duplicate());
+    }
+}

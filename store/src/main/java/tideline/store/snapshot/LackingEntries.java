@@ -1,0 +1,62 @@
+package tideline.store.snapshot;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+import tideline.clock.Horizon;
+import tideline.record.merge.Entries;
+import tideline.record.merge.LargeRecord;
+import tideline.record.merge.PageWriter;
+import tideline.record.merge.Reduction;
+import tideline.store.run.Cursor;
+
+/** The entries of one row after another that a receiver lacks, in pieces of about a page at most. For one thread. */
+final class LackingEntries {
+    private final Horizon base;
+    private final int pageBytes;
+    private final ByteWriter trimmed = new ByteWriter();
+    private final ByteWriter lacking = new ByteWriter();
+    private @Nullable Reduction rest;
+    private int from;
+    private int size;
+
+    LackingEntries(Horizon base, int pageBytes) {
+        this.base = base;
+        this.pageBytes = pageBytes;
+    }
+
+    /** Trims first, since what is left of most rows then needs no reducing. */
+    void start(Cursor row) {
+        lacking.clear();
+        from = 0;
+        size = 0;
+        if (row.large() instanceof LargeRecord large) {
+            rest = large.reduceLacking(base);
+        } else {
+            rest = null;
+            trimmed.clear();
+            Entries.appendLacking(row.bytes(), row.stateFrom(), row.stateSize(), base, trimmed);
+            Entries.reduce(trimmed.buffer(), 0, trimmed.size(), lacking);
+        }
+    }
+
+    /** Steps to the row's next piece, if there is one. */
+    boolean next() {
+        if (rest != null) {
+            lacking.clear();
+            rest.appendSome(pageBytes, lacking);
+            size = lacking.size();
+        } else {
+            from += size;
+            size = Entries.firstEntries(lacking.buffer(), from, lacking.size() - from, pageBytes);
+        }
+        return size > 0;
+    }
+
+    int sizeBytes() {
+        return size;
+    }
+
+    void addTo(PageWriter page, Cursor row) {
+        page.add(row.bytes(), row.keyFrom(), row.keySize(), lacking.buffer(), from, size);
+    }
+}
