@@ -1,46 +1,47 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import tideline.clock.Lineage;
-import tideline.clock.Verdict;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.workload.History;
 import tideline.record.Write;
-import tideline.record.block.Block;
-import tideline.record.block.Blocks;
-import tideline.sync.wire.Message.Ack;
-import tideline.sync.wire.Message.Request;
-import tideline.sync.wire.Message.Ruling;
-import tideline.sync.wire.Message.Writes;
 
 /**
- * Carries the prepared history on, live, over a link to the depot. Writes sent through the depot's HTTP API would all
+ * Carries the prepared history on, live, over links to the depot. Writes sent through the depot's HTTP API would all
  * have one writer's tag, and so be far cheaper to ship than a fleet's.
+ *
+ * <p>Some of the writers may be the depot's own trains. Each of those has a link to itself, sends its writes as it makes
+ * them, and takes the depot's stream. All other writes come over one more link, as they would from another depot.
  */
 final class FleetFeed implements AutoCloseable {
-    /** As often as one depot sends to another. */
+    /** As often as a replica sends on a live stream, at most. */
     private static final int BLOCKS_PER_SECOND = 25;
 
     private final Site site;
     private final History history;
     private final Lineage lineage;
-    private final StandIn peer;
-    private final long stream;
+    private final Map<String, Uploader> trains = new HashMap<>();
+    private final Uploader restOfFleet;
+    private final AtomicLong writesSent = new AtomicLong();
     private final Paced paced;
-    private long messages;
-    private volatile long writesSent;
+    private long rounds;
 
-    FleetFeed(Site site, Past past, ReplicaProcess depot) throws IOException, InterruptedException {
+    FleetFeed(Site site, Past past, ReplicaProcess depot, int ownTrains) throws IOException, InterruptedException {
         this.site = site;
         this.history = past.history();
         this.lineage = past.lineage();
-        this.peer = new StandIn(site, "rest-of-fleet");
-        peer.link(depot, past.map());
-        peer.beat(true);
-        this.stream = peer.await(Request.class).stream();
-        peer.send(new Ruling(stream, new Verdict(Verdict.Kind.CURRENT, 0), 0, 0, false));
-        peer.await(Ack.class);
+        for (int i = 0; i < ownTrains; i++) {
+            var train = new Uploader(site, past, depot, History.writerName(i));
+            train.peer().follow(past.map());
+            trains.put(History.writerName(i), train);
+            beat();
+        }
+        this.restOfFleet = new Uploader(site, past, depot, "rest-of-fleet");
         this.paced = new Paced(BLOCKS_PER_SECOND, () -> {
             sendNext();
             return () -> {};
@@ -48,19 +49,17 @@ final class FleetFeed implements AutoCloseable {
     }
 
     long writesSent() {
-        return writesSent;
+        return writesSent.get();
     }
 
     /** Returns once the depot has confirmed all that was sent. */
     @Override
     public void close() throws IOException {
-        try (peer) {
+        try (restOfFleet) {
             paced.close();
-            for (long confirmed = 0; confirmed < messages; ) {
-                confirmed = peer.await(Ack.class).messages();
+            for (Uploader train : trains.values()) {
+                train.close();
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
         }
     }
 
@@ -68,13 +67,20 @@ final class FleetFeed implements AutoCloseable {
         List<Write> writes =
                 history.next(Math.ceilDiv(site.rate(), BLOCKS_PER_SECOND)).get();
         writes.stream().filter(write -> site.expected().samples(write.key())).forEach(site.expected()::prepared);
-        List<byte[]> blocks =
-                Blocks.encode(writes, lineage).stream().map(Block::bytes).toList();
-        long through = writesSent + writes.size();
-        peer.send(new Writes(stream, through, false, blocks));
-        writesSent = through;
-        if (++messages % BLOCKS_PER_SECOND == 0) {
-            peer.beat(true);
+        Map<Uploader, List<Write>> shares = new HashMap<>();
+        for (Write write : writes) {
+            Uploader link = trains.getOrDefault(lineage.writerOf(write.tag().clock()), restOfFleet);
+            shares.computeIfAbsent(link, _ -> new ArrayList<>()).add(write);
         }
+        shares.forEach(Uploader::send);
+        writesSent.addAndGet(writes.size());
+        if (++rounds % BLOCKS_PER_SECOND == 0) {
+            restOfFleet.peer().beat(true);
+            beat();
+        }
+    }
+
+    private void beat() {
+        trains.values().forEach(train -> train.peer().beat(true));
     }
 }

@@ -19,6 +19,7 @@ import tideline.sync.State;
 import tideline.sync.host.Connection;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
@@ -27,6 +28,7 @@ import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.Versions;
 
 /**
@@ -77,6 +79,11 @@ final class StandIn implements AutoCloseable {
         return await(Ruling.class);
     }
 
+    /** Takes the depot's stream from here on. Each message is confirmed as it comes, and thrown away. */
+    void follow(ClockMap held) throws IOException, InterruptedException {
+        send(new Ack(ask(held).stream(), 0));
+    }
+
     /** Due every second, on a link that is to last. */
     void beat(boolean wantsStream) {
         Stance stance = new Stance(State.CURRENT, false, wantsStream, List.of(), 0, 0);
@@ -111,12 +118,17 @@ final class StandIn implements AutoCloseable {
     }
 
     private final class Listener implements Connection.Listener {
+        private long messagesTaken;
+
         @Override
         public void onBytes(int count) {}
 
         @Override
         public void onFrame(byte[] frame) {
-            inbox.add(codec.decode(frame));
+            switch (codec.decode(frame)) {
+                case Writes writes -> send(new Ack(writes.stream(), ++messagesTaken));
+                case Message other -> inbox.add(other);
+            }
         }
 
         @Override

@@ -16,6 +16,11 @@ final class SteadyBench extends Benchmark {
     @Option(names = "--seconds", description = "How long to measure. A soak takes 1200.")
     private int seconds = 60;
 
+    @Option(
+            names = "--trains",
+            description = "The depot's trains. All but the first are stand-ins, which store nothing.")
+    private int trains = 1;
+
     @Option(names = "--held", description = "Writes that both replicas hold from the start.")
     private long held = 18_000_000;
 
@@ -44,7 +49,7 @@ final class SteadyBench extends Benchmark {
         train.link().heal();
         site.startAll();
         site.awaitPrepared();
-        try (FleetFeed feed = new FleetFeed(site, past, depot)) {
+        try (FleetFeed feed = new FleetFeed(site, past, depot, trains - 1)) {
             Progress.say("warming up");
             Thread.sleep(WARM_UP_SECONDS * 1000L);
             stream(depot, train, feed, report);
@@ -71,7 +76,7 @@ final class SteadyBench extends Benchmark {
             lag.latencies().reportTo(report, "lag");
         }
         long writes = feed.writesSent() - writesBefore;
-        report.put("seconds", seconds).put("writes_per_second", writes / watch.seconds());
+        report.put("trains", trains).put("seconds", seconds).put("writes_per_second", writes / watch.seconds());
         report.put("link_bytes_per_write", (double) (train.linkBytes() - bytesBefore) / writes);
         report.put("depot_cores", depotMeter.cores()).put("train_cores", trainMeter.cores());
         report.put("depot_peak_mb", depotMeter.peakMegabytes()).put("train_peak_mb", trainMeter.peakMegabytes());

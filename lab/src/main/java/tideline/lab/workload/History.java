@@ -78,6 +78,10 @@ public final class History {
                 : null;
     }
 
+    public static String writerName(int index) {
+        return "fleet-" + index;
+    }
+
     /** When the next write reaches the depot. */
     public long nowMillis() {
         return startMillis + count * 1000 / writesPerSecond;
@@ -155,7 +159,7 @@ public final class History {
         private long stamp;
 
         Origin(int index) {
-            name = "fleet-" + index;
+            name = writerName(index);
             writer = workload.writer(index);
             skewMillis = Math.clamp(Math.round(random.nextGaussian(0, 30)), -MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
         }
