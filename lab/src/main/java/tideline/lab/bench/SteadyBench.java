@@ -21,6 +21,9 @@ final class SteadyBench extends Benchmark {
             description = "The depot's trains. All but the first are stand-ins, which store nothing.")
     private int trains = 1;
 
+    @Option(names = "--own-rate", description = "Writes a second by the train's own client. The fleet's mean is 12.")
+    private int ownRate;
+
     @Option(names = "--held", description = "Writes that both replicas hold from the start.")
     private long held = 18_000_000;
 
@@ -50,9 +53,11 @@ final class SteadyBench extends Benchmark {
         site.startAll();
         site.awaitPrepared();
         try (FleetFeed feed = new FleetFeed(site, past, depot, trains - 1)) {
-            Progress.say("warming up");
-            Thread.sleep(WARM_UP_SECONDS * 1000L);
-            stream(depot, train, feed, report);
+            try (Paced _ = new Clients(site, train.api(), 1, 1).writeAt(ownRate)) {
+                Progress.say("warming up");
+                Thread.sleep(WARM_UP_SECONDS * 1000L);
+                stream(depot, train, feed, report);
+            }
             restart(train, report);
         }
         Agreement.check(site, report);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ import tideline.lab.rig.host.Releases;
 import tideline.lab.rig.scenario.Action;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.rig.scenario.ScenarioText;
+import tideline.server.certs.Authority;
 
 /** {@code tideline rig}. */
 @Command(
@@ -82,6 +84,13 @@ public final class RigCommand implements Callable<Integer> {
     @Nullable
     Path previous;
 
+    @Option(
+            names = "--tls",
+            paramLabel = "DIR",
+            description = "Links use TLS, under this authority from 'certs init'. Give every host a copy.")
+    @Nullable
+    Path tls;
+
     @ArgGroup(exclusive = false, heading = "On several machines:%n")
     @Nullable
     Shared shared;
@@ -89,7 +98,7 @@ public final class RigCommand implements Callable<Integer> {
     private final PrintWriter console = new PrintWriter(System.out, true, System.out.charset());
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
         if (file == null) {
             throw new IllegalArgumentException("name a scenario, such as scenarios/faults.rig");
         }
@@ -114,11 +123,11 @@ public final class RigCommand implements Callable<Integer> {
     }
 
     private int runAlone(Scenario scenario, LongFunction<Run> run, Path folder)
-            throws IOException, InterruptedException {
+            throws IOException, InterruptedException, GeneralSecurityException {
         int firstPort = Ports.freeBlock(2 * scenario.layout().replicas().size());
         try (Host host = new Host(
                 scenario,
-                new Placement(List.of("127.0.0.1"), 0, firstPort, folder, releases(scenario)),
+                new Placement(List.of("127.0.0.1"), 0, firstPort, folder, releases(scenario), authority()),
                 out,
                 console)) {
             host.runAlone(run);
@@ -133,12 +142,17 @@ public final class RigCommand implements Callable<Integer> {
     }
 
     private int runShare(Scenario scenario, LongFunction<Run> run, Path folder, Shared shared)
-            throws IOException, InterruptedException {
-        Placement placement = new Placement(shared.hosts, shared.index, shared.firstPort, folder, releases(scenario));
+            throws IOException, InterruptedException, GeneralSecurityException {
+        Placement placement =
+                new Placement(shared.hosts, shared.index, shared.firstPort, folder, releases(scenario), authority());
         try (Host host = new Host(scenario, placement, out, console)) {
             host.runWithOthers(run.apply(shared.startEpochSeconds * 1000));
         }
         console.println("The record is in " + out + ", and the replicas' data and logs are in " + folder);
         return 0;
+    }
+
+    private @Nullable Authority authority() throws IOException, GeneralSecurityException {
+        return tls == null ? null : Authority.open(tls.toAbsolutePath());
     }
 }

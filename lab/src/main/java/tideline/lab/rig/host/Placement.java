@@ -3,16 +3,20 @@ package tideline.lab.rig.host;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.rig.scenario.Layout;
 import tideline.lab.rig.scenario.Scenario;
+import tideline.server.certs.Authority;
 import tideline.sync.Role;
 
 /**
@@ -22,8 +26,15 @@ import tideline.sync.Role;
  * @param hosts the name or address of every host
  * @param index which of them this is, from 0
  * @param data the folder for this host's replicas
+ * @param authority signs their certificates, and is the same on every host; or null for links without TLS
  */
-public record Placement(List<String> hosts, int index, int firstPort, Path data, Releases releases) {
+public record Placement(
+        List<String> hosts,
+        int index,
+        int firstPort,
+        Path data,
+        Releases releases,
+        @Nullable Authority authority) {
     public Placement {
         Objects.checkIndex(index, hosts.size());
     }
@@ -54,7 +65,7 @@ public record Placement(List<String> hosts, int index, int firstPort, Path data,
         return members;
     }
 
-    private ReplicaSpec spec(String name, int port, List<Wire> wires, Scenario scenario) {
+    private ReplicaSpec spec(String name, int port, List<Wire> wires, Scenario scenario) throws IOException {
         InetSocketAddress link =
                 hosts.size() == 1 ? ReplicaSpec.loopback(port) : new InetSocketAddress("0.0.0.0", port);
         ReplicaSpec spec = ReplicaSpec.at(
@@ -62,8 +73,22 @@ public record Placement(List<String> hosts, int index, int firstPort, Path data,
                 .withLauncher(releases.previous())
                 .withPeers(wires.stream().map(wire -> wire.proxy().address()).toList())
                 .withFlags(scenario.serveFlags().toArray(String[]::new))
+                .withFlags(tlsFlags(name))
                 .withJavaOptions(scenario.javaOptions().toArray(String[]::new));
         // In a real fleet no train takes cores from a depot, or from the network that the rig's proxies stand for.
         return spec.role() == Role.TRAIN ? spec.yielding() : spec;
+    }
+
+    private String[] tlsFlags(String name) throws IOException {
+        if (authority == null) {
+            return new String[0];
+        }
+        try {
+            return new String[] {
+                "--tls", authority.issue(name, List.of(), Duration.ofDays(1)).toString()
+            };
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot issue a certificate to " + name, e);
+        }
     }
 }
