@@ -27,6 +27,7 @@ public record Config(
      * @param tokens the file of clients' bearer tokens
      * @param insecure lifts the rule that what is unprotected stays on loopback
      * @param allowedHosts further DNS names by which clients may call a replica that has no tokens
+     * @param allowedOrigins the web sites whose pages may call it
      * @param isolated whether it neither dials nor accepts links
      */
     public record Security(
@@ -35,11 +36,12 @@ public record Config(
             @Nullable Path tokens,
             boolean insecure,
             List<String> allowedHosts,
+            List<String> allowedOrigins,
             boolean isolated) {
         public static final Security LOOPBACK_ONLY = new Security(null, false, null, false);
 
         public Security(@Nullable Path tls, boolean httpTls, @Nullable Path tokens, boolean insecure) {
-            this(tls, httpTls, tokens, insecure, List.of(), false);
+            this(tls, httpTls, tokens, insecure, List.of(), List.of(), false);
         }
 
         boolean confinesLinks() {

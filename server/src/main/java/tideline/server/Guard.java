@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.server.api.AllowedOrigins;
 import tideline.server.api.SameOriginPolicy;
 import tideline.server.api.Tokens;
 import tideline.server.certs.Credentials;
@@ -23,6 +24,7 @@ final class Guard {
     private final boolean httpTls;
     private final @Nullable Watched<Credentials> credentials;
     private final @Nullable Watched<Tokens> tokens;
+    private final AllowedOrigins origins;
     private final Tokens noTokens;
 
     Guard(Config config) throws StartupException {
@@ -34,8 +36,9 @@ final class Guard {
         credentials =
                 tls == null ? null : watch("certificates", Credentials.files(tls), () -> new Credentials(tls, name));
         tokens = tokenFile == null ? null : watch("tokens", List.of(tokenFile), () -> Tokens.read(tokenFile));
-        noTokens = Tokens.noneNeeded(
-                new SameOriginPolicy(ownNames(config), config.security().insecure()));
+        origins = allowedOrigins(config.security());
+        noTokens = Tokens.noneNeeded(new SameOriginPolicy(
+                ownNames(config), origins, config.security().insecure()));
     }
 
     /** Null if links go without TLS. */
@@ -53,6 +56,10 @@ final class Guard {
         return tokens == null ? noTokens : tokens.get();
     }
 
+    AllowedOrigins origins() {
+        return origins;
+    }
+
     void secureClient(Channel channel) {
         if (httpTls && credentials != null) {
             channel.pipeline().addFirst(credentials.get().https().newHandler(channel.alloc()));
@@ -65,6 +72,19 @@ final class Guard {
             tokens.refresh();
         }
         return credentials != null && credentials.refresh();
+    }
+
+    private static AllowedOrigins allowedOrigins(Config.Security security) throws StartupException {
+        try {
+            AllowedOrigins allowed = AllowedOrigins.parse(security.allowedOrigins());
+            if (allowed.origins().contains(AllowedOrigins.ANY) && security.tokens() == null && !security.insecure()) {
+                throw new StartupException(
+                        "--allow-origin * would let every web page in: give --tokens FILE, or --insecure on a test rig");
+            }
+            return allowed;
+        } catch (IllegalArgumentException e) {
+            throw new StartupException("--allow-origin " + e.getMessage(), e);
+        }
     }
 
     private static List<String> ownNames(Config config) {

@@ -18,6 +18,7 @@ import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.record.DiskFullException;
 import tideline.server.api.Api;
+import tideline.server.api.CrossOrigin;
 import tideline.server.api.Metrics;
 import tideline.server.api.Node;
 import tideline.server.api.Runs;
@@ -110,8 +111,9 @@ public final class Server implements AutoCloseable {
                 random.nextLong(),
                 stored.storage().log().extent().end());
         folder.reserve().refill();
+        var api = new Api(node, runs, guard::tokens, new Metrics(this::vitals), newSpoolSpace());
         http = new HttpService(
-                new Api(node, runs, guard::tokens, new Metrics(this::vitals), newSpoolSpace()),
+                new CrossOrigin(api, guard.origins()),
                 MAX_CLIENT_CONNECTIONS,
                 new BodyBudget(newSpoolSpace(), BODY_BUDGET_BYTES));
         Sockets sockets = resources.add(Sockets.forClients());

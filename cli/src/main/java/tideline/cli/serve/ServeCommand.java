@@ -101,6 +101,13 @@ public final class ServeCommand implements Callable<Integer> {
             description = "A DNS name that clients without tokens call it by; repeatable.")
     List<String> allowedHosts = new ArrayList<>();
 
+    @Option(
+            names = "--allow-origin",
+            split = ",",
+            paramLabel = "ORIGIN",
+            description = "A web site whose pages may call the API; repeatable.")
+    List<String> allowedOrigins = new ArrayList<>();
+
     @Option(names = "--isolated", description = "Neither dials nor accepts links, as for reading an old backup.")
     boolean isolated;
 
@@ -154,7 +161,7 @@ public final class ServeCommand implements Callable<Integer> {
                 address,
                 retention,
                 maxBytes,
-                new Config.Security(tls, httpTls, tokens, insecure, allowedHosts, isolated));
+                new Config.Security(tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated));
     }
 
     private Settings settings(@Nullable Address address) {

@@ -56,7 +56,8 @@ public final class Api implements Handler {
                 Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, reads::conflicts),
                 Route.of("GET /v1/collections?" + WAIT, READ, reads::collections),
                 Route.of("GET /v1/digest?" + WAIT, READ, reads::digest),
-                Route.of("GET /v1/changes?collection&from&" + WAIT, READ, afterWaiting(changes::follow)),
+                Route.of("GET /v1/changes?collection&from&ticket&" + WAIT, READ, afterWaiting(changes::follow)),
+                Route.of("POST /v1/tickets", READ, _ -> tokens.get().issueTicket()),
                 Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(_ -> reports.clocks())),
                 Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(_ -> reports.status())),
                 Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(backups::take)),
@@ -73,7 +74,7 @@ public final class Api implements Handler {
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
         var call = new Call(request, target);
         if (route.access() != PUBLIC) {
-            tokens.get().admit(request, route.access());
+            tokens.get().admit(request, route.access(), route.ticketIn(call));
             route.requireKnownParameters(call);
         }
         Response response = answer(route, call);

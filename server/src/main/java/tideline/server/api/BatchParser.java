@@ -15,7 +15,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.server.http.Problem;
 
-/** Reads a batch: an edit to a line. One bad line refuses them all, by its number. */
+/** Reads a batch: an edit to a line, or a JSON array of them. One bad edit refuses them all, by its number. */
 final class BatchParser {
     static final int MAX_BYTES = 16 << 20;
     static final String TOO_LARGE = "A batch may have 10,000 lines and 16 MiB at most. Split it.";
@@ -26,25 +26,54 @@ final class BatchParser {
 
     /** @param merge the rule for lines that name none */
     static List<Edit> parse(byte[] body, Merge merge) {
-        List<Edit> edits = new ArrayList<>();
         JsonInput json = new JsonInput(body);
+        return json.take('[') ? parseArray(json, merge) : parseLines(body, json, merge);
+    }
+
+    private static List<Edit> parseArray(JsonInput json, Merge merge) {
+        List<Edit> edits = new ArrayList<>();
+        for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
+            requireRoom(edits);
+            try {
+                edits.add(new Line(merge).read(json));
+            } catch (Problem e) {
+                throw blame("element", edits.size() + 1, e);
+            }
+        }
+        if (!json.atEnd()) {
+            throw badRequest("Something follows the JSON array. Send just the one.");
+        }
+        return edits;
+    }
+
+    private static List<Edit> parseLines(byte[] body, JsonInput json, Merge merge) {
+        List<Edit> edits = new ArrayList<>();
         int start = 0;
         for (int number = 1; start < body.length; number++) {
             int end = endOfLine(body, start);
             json.select(start, end);
             if (!json.atEnd()) {
-                if (edits.size() == MAX_LINES) {
-                    throw Problem.tooLarge(TOO_LARGE);
-                }
+                requireRoom(edits);
                 try {
                     edits.add(BodyParser.onlyObject(json, new Line(merge)::read));
                 } catch (Problem e) {
-                    throw new Problem(e.status(), "Nothing was saved, because of line " + number + ". " + e.detail());
+                    throw blame("line", number, e);
                 }
             }
             start = end + 1;
         }
         return edits;
+    }
+
+    private static void requireRoom(List<Edit> edits) {
+        if (edits.size() == MAX_LINES) {
+            throw Problem.tooLarge(TOO_LARGE);
+        }
+    }
+
+    private static Problem blame(String unit, int number, Problem cause) {
+        return new Problem(
+                cause.status(), "Nothing was saved, because of %s %d. %s".formatted(unit, number, cause.detail()));
     }
 
     private static int endOfLine(byte[] body, int start) {

@@ -24,8 +24,11 @@ record Call(Request request, Target target) {
 
     @Nullable
     String parameter(String name) {
-        String value = target.query().get(name);
-        return value == null || value.isEmpty() ? null : value;
+        List<String> values = target.query().getOrDefault(name, List.of(""));
+        if (values.size() > 1) {
+            throw badRequest("The parameter " + quote(name) + " is given twice. Give it once.");
+        }
+        return values.getFirst().isEmpty() ? null : values.getFirst();
     }
 
     String text(String name) {
@@ -48,11 +51,13 @@ record Call(Request request, Target target) {
         return name == null ? null : Inputs.collection(name);
     }
 
+    /** With commas between the tags, or with the parameter repeated, as generated clients send a list. */
     List<Tag> resolves() {
-        String tags = parameter("resolves");
-        return tags == null
-                ? List.of()
-                : Arrays.stream(tags.split(",", -1)).map(Inputs::tag).toList();
+        return target.query().getOrDefault("resolves", List.of()).stream()
+                .filter(tags -> !tags.isEmpty())
+                .flatMap(tags -> Arrays.stream(tags.split(",", -1)))
+                .map(Inputs::tag)
+                .toList();
     }
 
     Precondition precondition() {

@@ -111,7 +111,9 @@ final class Changes {
         return switch (call.text("from")) {
             case "", "now" -> null;
             case "oldest" -> endOf(extent).at(Math.max(extent.start(), extent.raisedAt()));
-            default -> throw Problem.badRequest("A feed starts from=now or from=oldest, or resumes by Last-Event-ID.");
+            // A new EventSource cannot be given a Last-Event-ID.
+            case String id when Cursor.FORM.matcher(id).matches() -> Cursor.parse(id);
+            default -> throw Problem.badRequest("A feed starts from=now, from=oldest or from the id of an event.");
         };
     }
 }

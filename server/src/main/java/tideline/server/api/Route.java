@@ -2,6 +2,7 @@ package tideline.server.api;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.server.api.Tokens.Access;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
@@ -29,6 +30,12 @@ record Route(String method, List<String> path, Access access, List<String> param
             }
         }
         return true;
+    }
+
+    /** A ticket opens only the calls that list it. */
+    @Nullable
+    String ticketIn(Call call) {
+        return parameters.contains("ticket") ? call.parameter("ticket") : null;
     }
 
     /** A misspelt {@code wait_for} or {@code merge} that was passed over in silence would give a wrong answer. */

@@ -13,7 +13,7 @@ import tideline.server.http.Request;
 /**
  * Keeps other sites' web pages out of a replica that asks for no token.
  *
- * <p>A browser names the page's site in {@code Origin}, which must be the replica itself. That is not enough: a site
+ * <p>A browser names the page's site in {@code Origin}, which must be the replica itself or an allowed origin. That is not enough: a site
  * can point its own DNS name at the replica (<i>DNS rebinding</i>), and then the browser takes the two for one. But
  * that name is then in {@code Host}, so only names that no stranger can point here are accepted.
  */
@@ -25,11 +25,13 @@ public final class SameOriginPolicy {
     private static final Pattern PRIVATE_NAME = Pattern.compile("[^.]+|.+\\.(local|internal|home\\.arpa)");
 
     private final Set<String> ownNames;
+    private final AllowedOrigins allowedOrigins;
     private final boolean trustsNetwork;
 
     /** @param trustsNetwork whether anybody on the local network may call the replica anyway */
-    public SameOriginPolicy(Collection<String> ownNames, boolean trustsNetwork) {
+    public SameOriginPolicy(Collection<String> ownNames, AllowedOrigins allowedOrigins, boolean trustsNetwork) {
         this.ownNames = ownNames.stream().map(SameOriginPolicy::nameIn).collect(Collectors.toSet());
+        this.allowedOrigins = allowedOrigins;
         this.trustsNetwork = trustsNetwork;
     }
 
@@ -42,8 +44,12 @@ public final class SameOriginPolicy {
                             + ". Call it by its address, or start it with --allow-host or --tokens.");
         }
         if (isOtherSite(request.header("Origin"), host)) {
-            throw new Problem(403, "Pages from other sites may not call this replica. Open its own page, at /.");
+            throw otherSite();
         }
+    }
+
+    static Problem otherSite() {
+        return new Problem(403, "Pages from other sites may not call this replica, unless --allow-origin names them.");
     }
 
     private boolean isOwn(String name) {
@@ -54,8 +60,8 @@ public final class SameOriginPolicy {
                 || (trustsNetwork && PRIVATE_NAME.matcher(name).matches());
     }
 
-    private static boolean isOtherSite(@Nullable String origin, @Nullable String host) {
-        return origin != null && !origin.endsWith("://" + host);
+    private boolean isOtherSite(@Nullable String origin, @Nullable String host) {
+        return origin != null && !origin.endsWith("://" + host) && !allowedOrigins.contains(origin);
     }
 
     private static String nameIn(String host) {

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
+import tideline.server.http.Response;
 
 /** Who may do what. Secrets are looked up by their hash, so that the time a refusal takes says nothing about them. */
 public final class Tokens {
@@ -32,6 +33,9 @@ public final class Tokens {
     private static final String BEARER = "Bearer ";
 
     private final Map<String, Access> byHash;
+
+    /** A change to the file makes new {@code Tokens}, so a token that is withdrawn takes its tickets with it. */
+    private final Tickets tickets = new Tickets(System::nanoTime);
 
     /** What stands in for tokens, on a replica that has none. */
     private final @Nullable SameOriginPolicy withoutSecret;
@@ -63,12 +67,23 @@ public final class Tokens {
         return new Tokens(byHash, null);
     }
 
-    void admit(Request request, Access needed) {
-        if (withoutSecret == null) {
-            require(needed, request.header("Authorization"));
-        } else {
+    /** @param ticket one that was given to a call which takes tickets */
+    void admit(Request request, Access needed, @Nullable String ticket) {
+        if (withoutSecret != null) {
             withoutSecret.admit(request);
+        } else if (ticket == null || needed != Access.READ) {
+            require(needed, request.header("Authorization"));
+        } else if (!tickets.isValid(ticket)) {
+            throw unauthorised("The ticket has expired, or is not this replica's. Get another from POST /v1/tickets.");
         }
+    }
+
+    Response issueTicket() {
+        return JsonOutput.object(200, json -> {
+                    json.writeStringField("ticket", tickets.issue());
+                    json.writeNumberField("expires_in_seconds", Tickets.LIFETIME.toSeconds());
+                })
+                .header("Cache-Control", "no-store");
     }
 
     private void require(Access needed, @Nullable String authorization) {
@@ -76,14 +91,15 @@ public final class Tokens {
                 ? byHash.get(hash(authorization.substring(BEARER.length()).strip()))
                 : null;
         if (granted == null) {
-            throw new Problem(
-                    401,
-                    "Send a valid token, as 'Authorization: Bearer TOKEN'.",
-                    Map.of("WWW-Authenticate", "Bearer realm=\"tideline\""));
+            throw unauthorised("Send a valid token, as 'Authorization: Bearer TOKEN'.");
         }
         if (granted.compareTo(needed) < 0) {
             throw new Problem(403, "Use a token with " + needed.name().toLowerCase(Locale.ROOT) + " access for this.");
         }
+    }
+
+    private static Problem unauthorised(String advice) {
+        return new Problem(401, advice, Map.of("WWW-Authenticate", "Bearer realm=\"tideline\""));
     }
 
     private static String hash(String secret) {

@@ -118,6 +118,7 @@ final class Conversation implements Runnable {
         if (!usable || !modern) {
             response.header("Connection", usable ? "keep-alive" : "close");
         }
+        handler.addHeaders(head.headers(), response);
         var out = new ResponseStream(wire, response, modern);
         try {
             if (head.method().equals(HttpMethod.HEAD)) {

@@ -1,5 +1,6 @@
 package tideline.server.http;
 
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 
 /** What the HTTP layer serves. Each connection calls it on a virtual thread of its own, so it may block. */
@@ -12,4 +13,7 @@ public interface Handler {
 
     /** The answer to a problem, whether the handler raised it or the request never got that far. */
     Response explain(Problem problem);
+
+    /** Adds what follows from a request's headers to any answer to it, explanations included. */
+    default void addHeaders(HttpHeaders asked, Response response) {}
 }

@@ -14,7 +14,7 @@ import java.util.Map;
  * A request's path segments and query parameters, decoded. Lenient decoders turn bad bytes into U+FFFD, which would
  * let two different ids name one record, so this one refuses them.
  */
-public record Target(List<String> path, Map<String, String> query) {
+public record Target(List<String> path, Map<String, List<String>> query) {
     /** @param uri as it came off the wire, one char for each byte */
     public static Target parse(String uri) {
         if (!uri.startsWith("/")) {
@@ -28,14 +28,14 @@ public record Target(List<String> path, Map<String, String> query) {
         return new Target(path, mark < 0 ? Map.of() : parseQuery(uri.substring(mark + 1)));
     }
 
-    private static Map<String, String> parseQuery(String text) {
-        Map<String, String> query = new HashMap<>();
+    private static Map<String, List<String>> parseQuery(String text) {
+        Map<String, List<String>> query = new HashMap<>();
         for (String pair : text.replace('+', ' ').split("&", -1)) {
             int equals = pair.indexOf('=');
             String name = decode(equals < 0 ? pair : pair.substring(0, equals));
             String value = equals < 0 ? "" : decode(pair.substring(equals + 1));
-            if (!pair.isEmpty() && query.put(name, value) != null) {
-                throw Problem.badRequest("The parameter " + Problem.quote(name) + " is given twice. Give it once.");
+            if (!pair.isEmpty()) {
+                query.computeIfAbsent(name, _ -> new ArrayList<>()).add(value);
             }
         }
         return query;

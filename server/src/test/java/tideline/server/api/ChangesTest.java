@@ -44,6 +44,24 @@ class ChangesTest {
     }
 
     @Test
+    void resumesFromAnIdInTheUrlUnlessTheHeaderHasOne() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1");
+                var feed = new Subscriber(depot, "", "")) {
+            String start = feed.next().id();
+            String first = depot.put("/v1/records/c/1", "{}").tag();
+            String second = depot.put("/v1/records/c/2", "{}").tag();
+            try (var reopened = new Subscriber(depot, "?from=" + start, "");
+                    var reconnected =
+                            new Subscriber(depot, "?from=" + start, feed.next().id())) {
+                reopened.next();
+                reconnected.next();
+                assertEquals(first, reopened.next().data().get("tag").asText());
+                assertEquals(second, reconnected.next().data().get("tag").asText());
+            }
+        }
+    }
+
+    @Test
     void resumesInTheMiddleOfABatchAfterARestart() throws Exception {
         String cursor;
         try (var depot = TestServer.depot(dir, "depot-1")) {
