@@ -1,6 +1,7 @@
 package tideline.sync;
 
 import tideline.clock.Verdict;
+import tideline.sync.wire.Plan;
 
 /** Something that an operator would want a line in the log for. */
 public sealed interface Event {
@@ -20,7 +21,14 @@ public sealed interface Event {
 
     record SnapshotOffered(String peer, long firstChunk) implements Event {}
 
-    record SnapshotInstalled(String peer) implements Event {}
+    /** The rest of a delta will come as a snapshot of what it changed. */
+    record SwitchedToCompacted(String peer, String reason) implements Event {}
+
+    /** A transfer that was interrupted goes on, at the same source or another, or has to give up its last snapshot. */
+    record TransferResumed(String peer, Plan plan) implements Event {}
+
+    /** @param compacted whether a log could have given a delta instead */
+    record SnapshotInstalled(boolean compacted) implements Event {}
 
     /** A busy depot sent this train on to another. */
     record SentOn(String peer) implements Event {}
@@ -51,7 +59,14 @@ public sealed interface Event {
             case VerdictReceived(var peer, var verdict) -> "verdict from %s: %s".formatted(peer, explain(verdict));
             case LeaseBroken(var peer) -> "the log was cut ahead of the stream to " + peer;
             case SnapshotOffered(var peer, var chunk) -> "snapshot for %s, from chunk %d".formatted(peer, chunk);
-            case SnapshotInstalled(var peer) -> "installed a snapshot from " + peer;
+            case SwitchedToCompacted(var peer, var reason) ->
+                "the rest from %s comes compacted: %s".formatted(peer, reason);
+            case TransferResumed(var peer, var plan) ->
+                plan == Plan.DIVERGED
+                        ? peer + " lacks writes of the snapshot that was last being received, which is dropped"
+                        : "an interrupted snapshot goes on from " + peer;
+            case SnapshotInstalled(var compacted) ->
+                compacted ? "installed a compacted transfer" : "installed a snapshot";
             case SentOn(var peer) -> peer + " is busy, so trying another depot";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";

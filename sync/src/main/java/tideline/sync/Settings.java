@@ -19,18 +19,32 @@ public record Settings(
         @Nullable String address,
         List<String> peers,
         @Nullable String fleet,
+        CatchUpMode catchUp,
         Tuning tuning,
         int linkVersion,
         int minPeerVersion) {
     public Settings(String name, Role role, @Nullable String address, List<String> peers, @Nullable String fleet) {
-        this(name, role, address, peers, fleet, Tuning.DEFAULT, Versions.NEWEST, Versions.OLDEST);
+        this(
+                name,
+                role,
+                address,
+                peers,
+                fleet,
+                CatchUpMode.defaultFor(role),
+                Tuning.DEFAULT,
+                Versions.NEWEST,
+                Versions.OLDEST);
+    }
+
+    public Settings withCatchUp(CatchUpMode mode) {
+        return new Settings(name, role, address, peers, fleet, mode, tuning, linkVersion, minPeerVersion);
     }
 
     public Settings withLinkVersion(int version) {
-        return new Settings(name, role, address, peers, fleet, tuning, version, minPeerVersion);
+        return new Settings(name, role, address, peers, fleet, catchUp, tuning, version, minPeerVersion);
     }
 
     public Settings withMinPeerVersion(int version) {
-        return new Settings(name, role, address, peers, fleet, tuning, linkVersion, version);
+        return new Settings(name, role, address, peers, fleet, catchUp, tuning, linkVersion, version);
     }
 }

@@ -32,8 +32,13 @@ public record Status(
         List<Link> links,
         List<Absent> absent) {
 
-    /** Totals for this process. A delta counts when it begins, and a snapshot once it is installed. */
-    public record Received(long deltas, long snapshots, long writes, long duplicates, long bytes) {}
+    /**
+     * Totals for this process. A delta counts when it begins, and a snapshot once it is installed.
+     *
+     * @param snapshots those for a gap that no log covered
+     * @param compacted those that were taken although a log covered the gap
+     */
+    public record Received(long deltas, long snapshots, long compacted, long writes, long duplicates, long bytes) {}
 
     /** Totals for this process. */
     public record Sent(
@@ -48,6 +53,7 @@ public record Status(
      * @param version of the protocol, as the two ends agreed
      * @param streaming false for a link between depots that is only standing by
      * @param verdict the last that the peer gave this replica
+     * @param method how the missing writes are coming, and {@code methodReason} why, in words
      * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
      * @param clockSkewMillis how far the peer's wall clock is ahead of this one
      * @param downReason why the last link or attempt ended, if there is no link now
@@ -60,9 +66,12 @@ public record Status(
             boolean streaming,
             @Nullable State peerState,
             @Nullable String verdict,
+            @Nullable CatchUpMethod method,
+            @Nullable String methodReason,
             long missingWrites,
             @Nullable Long etaSeconds,
             @Nullable String peerVerdict,
+            @Nullable CatchUpMethod peerMethod,
             long peerMissingWrites,
             @Nullable Long peerEtaSeconds,
             long peerUnsentWrites,
@@ -72,7 +81,9 @@ public record Status(
             @Nullable String downReason) {
 
         public static Link down(String peer, @Nullable String reason) {
-            return new Link(peer, null, false, null, false, null, null, 0, null, null, 0, null, 0, null, 0, 0, reason);
+            return new Link(
+                    peer, null, false, null, false, null, null, null, null, 0, null, null, null, 0, null, 0, null, 0, 0,
+                    reason);
         }
     }
 

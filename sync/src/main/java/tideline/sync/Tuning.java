@@ -1,7 +1,7 @@
 package tideline.sync;
 
 /**
- * The sizes at which a source changes its behaviour. The simulator shrinks them, to reach every path with few writes.
+ * The sizes at which a replica changes its behaviour. The simulator shrinks them, to reach every path with few writes.
  *
  * @param liveWrites a stream that is further than this from the end of the log is a backlog, and must be admitted
  * @param readBytes how much of the log goes into one message
@@ -10,6 +10,7 @@ package tideline.sync;
  * @param snapshotSlots how many snapshots are sent at once
  * @param exactStreams with more trains than this, a depot stops cutting each train's own writes out of shared blocks
  * @param fanOut a depot's children in the tree
+ * @param longestDeltaMillis a delta that the link would take longer than this to carry may be compacted
  */
 public record Tuning(
         long liveWrites,
@@ -18,6 +19,12 @@ public record Tuning(
         int deltaSlots,
         int snapshotSlots,
         int exactStreams,
-        int fanOut) {
-    public static final Tuning DEFAULT = new Tuning(100_000, 1 << 20, 256 << 10, 48, 16, 8, 4);
+        int fanOut,
+        long longestDeltaMillis) {
+    public static final Tuning DEFAULT = new Tuning(100_000, 1 << 20, 256 << 10, 48, 16, 8, 4, 45_000);
+
+    public Tuning withLongestDelta(long millis) {
+        return new Tuning(
+                liveWrites, readBytes, minWindowBytes, deltaSlots, snapshotSlots, exactStreams, fanOut, millis);
+    }
 }

@@ -26,10 +26,17 @@ final class StatusReport {
                 .formatted(text(status, "name"), text(status, "role"), text(status, "state"), asOf(status)));
         lines.addAll(warnings(status));
         lines.add(backlog("to receive", largest(links, "missing_writes"), largest(links, "eta_seconds")));
+        links.stream()
+                .filter(link -> number(link, "missing_writes") > 0 && link.hasNonNull("method"))
+                .max(comparingLong(link -> number(link, "missing_writes")))
+                .ifPresent(link ->
+                        lines.add(line("coming as", text(link, "method") + ": " + text(link, "method_reason"))));
         long toSend = Math.max(number(status, "unsent_writes"), largest(links, "peer_missing_writes"));
         lines.add(backlog("to send", toSend, largest(links, "peer_eta_seconds")));
         lines.add(line("not yet safe", writes(number(status, "unsent_writes")) + " of its own that no peer has"));
-        lines.add(line("received", traffic(status.path("received"))));
+        lines.add(line(
+                "received",
+                traffic(status.path("received")) + ", compacted " + number(status.path("received"), "compacted")));
         lines.add(line("sent", traffic(status.path("sent"))));
         lines.add(line("log", log(status.path("log"))));
         lines.addAll(peers(

@@ -22,6 +22,7 @@ import tideline.server.StartupException;
 import tideline.server.Supervisor;
 import tideline.server.Units;
 import tideline.server.net.Address;
+import tideline.sync.CatchUpMode;
 import tideline.sync.Role;
 import tideline.sync.Settings;
 import tideline.sync.wire.Versions;
@@ -79,6 +80,14 @@ public final class ServeCommand implements Callable<Integer> {
 
     @Option(names = "--log-max-size", paramLabel = "SIZE", description = "Where the log is cut anyway (default: 64G).")
     String logMaxSize = "64G";
+
+    @Option(
+            names = "--catch-up",
+            paramLabel = "MODE",
+            description =
+                    "auto lets a long gap come compacted over a slow link; exact gets every write that a log still has (default: auto for a train, exact for a depot).")
+    @Nullable
+    CatchUpMode catchUp;
 
     @Option(names = "--tls", paramLabel = "CERT_DIR", description = "Mutual TLS on links; see `tideline certs`.")
     @Nullable
@@ -155,7 +164,7 @@ public final class ServeCommand implements Callable<Integer> {
         String listenOn = listen == null && role == Role.DEPOT ? "127.0.0.1:7500" : listen;
         Address address = listenOn == null ? null : parse("--listen", listenOn, Address::parse);
         return new Config(
-                settings(address),
+                settings(address).withCatchUp(catchUp == null ? CatchUpMode.defaultFor(role) : catchUp),
                 data,
                 parse("--http", http, Address::parse),
                 address,

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.log.LogLimits;
+import tideline.sync.CatchUpMode;
 import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.Settings;
@@ -35,6 +36,8 @@ final class Fleet {
     private final Map<String, Machine> byAddress = new HashMap<>();
     private LogLimits limits = new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 4096);
     private @Nullable String fleetName;
+    private CatchUpMode trainsCatchUp = CatchUpMode.AUTO;
+    private boolean preparesSnapshots;
     private boolean narrating;
     private Tuning tuning = Tuning.DEFAULT;
     private int linkVersion = Versions.NEWEST;
@@ -59,6 +62,20 @@ final class Fleet {
     /** The newest version of the protocol that is spoken by the machines that are added from now on. */
     void speak(int version) {
         linkVersion = version;
+    }
+
+    /** For the trains that are added from now on. */
+    void catchUp(CatchUpMode mode) {
+        trainsCatchUp = mode;
+    }
+
+    /** Whether the processes that start from now on keep snapshots prepared. */
+    void prepareSnapshots(boolean prepares) {
+        preparesSnapshots = prepares;
+    }
+
+    boolean preparesSnapshots() {
+        return preparesSnapshots;
     }
 
     /** As an operator may, for the machines that are added from now on. */
@@ -88,13 +105,11 @@ final class Fleet {
     }
 
     Machine addDepot(String name, String... peers) {
-        return add(
-                new Settings(name, Role.DEPOT, name, List.of(peers), fleetName, tuning, linkVersion, Versions.OLDEST));
+        return add(name, Role.DEPOT, CatchUpMode.EXACT, peers);
     }
 
     Machine addTrain(String name, String... depots) {
-        return add(
-                new Settings(name, Role.TRAIN, name, List.of(depots), fleetName, tuning, linkVersion, Versions.OLDEST));
+        return add(name, Role.TRAIN, trainsCatchUp, depots);
     }
 
     /** A replica on an empty disk, which starts once time does.  */
@@ -198,6 +213,11 @@ final class Fleet {
     @Override
     public String toString() {
         return machines.stream().limit(12).map(Machine::describe).collect(joining("\n"));
+    }
+
+    private Machine add(String name, Role role, CatchUpMode mode, String... peers) {
+        return add(
+                new Settings(name, role, name, List.of(peers), fleetName, mode, tuning, linkVersion, Versions.OLDEST));
     }
 
     private Machine build(Settings settings) {

@@ -35,8 +35,8 @@ final class MemorySnapshot implements SnapshotReader {
         SortedMap<Key, RecordState> lacking = new TreeMap<>(contents.records());
         lacking.replaceAll((_, state) -> state.lacking(held));
         lacking.values().removeIf(RecordState::isEmpty);
-
         lacking.keySet().removeIf(key -> Arrays.compareUnsigned(Keys.of(key), fromKey) < 0);
+
         int id = Objects.hash(contents.writes(), base, Arrays.hashCode(fromKey));
         ByteWriter header = new ByteWriter().fixedInt(id).varLong(0).varLong(lacking.size());
         header.list(held.clocksMissing(map), Clock::writeTo);
@@ -62,8 +62,12 @@ final class MemorySnapshot implements SnapshotReader {
 
     @Override
     public @Nullable SnapshotChunk nextChunk() {
-        Violation.unless(!closed, "a snapshot is read after it was closed");
+        requireOpen();
         return chunks.poll();
+    }
+
+    void requireOpen() {
+        Violation.unless(!closed, "a snapshot is read after it was closed");
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
@@ -14,6 +15,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
+import tideline.store.PreparedSnapshot;
 import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotCost;
 import tideline.store.SnapshotInstaller;
@@ -27,6 +29,7 @@ import tideline.store.View;
  */
 final class MemoryStore implements Store {
     private static final int MOST_UNFLUSHED_WRITES = 100;
+    private static final int PREPARED_CHUNKS_PER_LOSS = 50;
 
     private final Ledger ledger;
     private final Lineage lineage;
@@ -35,6 +38,8 @@ final class MemoryStore implements Store {
     private Contents shown;
     private Contents flushed;
     private int openSnapshots;
+    private boolean preparesSnapshots;
+    private int preparedChunksRead;
 
     /** @param touchDisk throws if the disk is full or the power has gone */
     MemoryStore(Ledger ledger, Lineage lineage, Contents onDisk, long batchLimitBytes, Runnable touchDisk) {
@@ -128,6 +133,22 @@ final class MemoryStore implements Store {
             }
         }
         return new SnapshotCost(sizeBytes, 0);
+    }
+
+    /** Of what was last flushed, so that it is out of date as a real one is. */
+    @Override
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+        if (!preparesSnapshots) {
+            return null;
+        }
+        openSnapshots++;
+        return new MemoryPreparedSnapshot(
+                new MemorySnapshot(flushed, base, fromKey, lineage, () -> openSnapshots--),
+                () -> ++preparedChunksRead % PREPARED_CHUNKS_PER_LOSS == 0);
+    }
+
+    void prepareSnapshots(boolean prepares) {
+        preparesSnapshots = prepares;
     }
 
     @Override

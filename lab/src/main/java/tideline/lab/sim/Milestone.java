@@ -11,6 +11,12 @@ enum Milestone {
     VERDICT_BELOW_CUTOFF,
     SNAPSHOT_INSTALLED,
     SNAPSHOT_RESUMED,
+    SWITCHED_TO_COMPACTED,
+    COMPACTED_INSTALLED,
+    /** An interrupted transfer went on with another snapshot. */
+    TRANSFER_CONTINUED,
+    TAIL_FETCHED,
+    TRANSFER_DIVERGED,
     LEASE_BROKEN,
     TRAIN_SENT_ON,
     OLD_DISK_NOTICED,

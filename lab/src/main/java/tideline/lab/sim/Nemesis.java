@@ -35,7 +35,7 @@ final class Nemesis {
     void lieInWait() {
         fleet.network().eavesdrop((from, to, message) -> {
             int odds = switch (message) {
-                case Message.Offer _, Message.SnapshotSent _ -> 4;
+                case Message.Offer _, Message.SnapshotSent _, Message.Estimate _, Message.PlanChosen _ -> 4;
                 case Message.Chunk _, Message.Ancestry _ -> 15;
                 case Message.Ruling _, Message.Common _ -> 60;
                 default -> 0;

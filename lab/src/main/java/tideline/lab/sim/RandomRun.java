@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tideline.log.LogLimits;
+import tideline.sync.CatchUpMode;
 import tideline.sync.Tuning;
 import tideline.sync.wire.Versions;
 
@@ -81,7 +82,9 @@ final class RandomRun {
                 isCrowded ? 1 : oneOf(1, 8),
                 isCrowded ? 1 : oneOf(1, 8),
                 oneOf(0, 8),
-                oneOf(1, 2, 4)));
+                oneOf(1, 2, 4),
+                oneOf(0, 0, 45_000)));
+        fleet.prepareSnapshots(random.nextBoolean());
         if (random.nextBoolean()) {
             fleet.name("railway");
         }
@@ -119,6 +122,7 @@ final class RandomRun {
 
     private void chooseNextMachine() {
         fleet.limitLogs(anyLimits());
+        fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
         fleet.speak(isMixed && random.nextBoolean() ? Versions.OLDEST : Versions.NEWEST);
     }
 

@@ -36,6 +36,7 @@ final class ReplicaProcess {
         loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
         int batchLimitBytes = BATCH_LIMITS_BYTES[fleet.random().nextInt(BATCH_LIMITS_BYTES.length)];
         store = new MemoryStore(fleet.ledger(), lineage, atStart.store(), batchLimitBytes, this::touchDisk);
+        store.prepareSnapshots(fleet.preparesSnapshots());
         stateAudit = new StateAudit(fleet.ledger(), machine.settings(), atStart.neverRestored());
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import tideline.clock.Verdict;
 import tideline.sync.Event;
+import tideline.sync.wire.Plan;
 
 /** How often each {@link Milestone} was reached. */
 final class Tally {
@@ -24,8 +25,15 @@ final class Tally {
             count(milestoneOf(given.verdict().kind()));
         } else if (event instanceof Event.SnapshotOffered offer && offer.firstChunk() > 0) {
             count(Milestone.SNAPSHOT_RESUMED);
-        } else if (event instanceof Event.SnapshotInstalled) {
-            count(Milestone.SNAPSHOT_INSTALLED);
+        } else if (event instanceof Event.SnapshotInstalled(boolean compacted)) {
+            count(compacted ? Milestone.COMPACTED_INSTALLED : Milestone.SNAPSHOT_INSTALLED);
+        } else if (event instanceof Event.SwitchedToCompacted) {
+            count(Milestone.SWITCHED_TO_COMPACTED);
+        } else if (event instanceof Event.TransferResumed(var _, var plan)) {
+            count(
+                    plan == Plan.TAIL
+                            ? Milestone.TAIL_FETCHED
+                            : plan == Plan.DIVERGED ? Milestone.TRANSFER_DIVERGED : Milestone.TRANSFER_CONTINUED);
         } else if (event instanceof Event.LeaseBroken) {
             count(Milestone.LEASE_BROKEN);
         } else if (event instanceof Event.SentOn) {

@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.sync.CatchUpMode;
 import tideline.sync.Event;
 import tideline.sync.host.Lane;
 
@@ -17,6 +19,12 @@ import tideline.sync.host.Lane;
 class TruncationRaceTest extends Script {
     private Machine depot;
     private Machine train;
+
+    /** These are about deltas, and on such slow links a train would otherwise have some of them compacted. */
+    @BeforeEach
+    void catchUpWriteByWrite() {
+        fleet.catchUp(CatchUpMode.EXACT);
+    }
 
     @RepeatedTest(SEEDS)
     void aSlowReaderGetsItsDeltaThoughItTakesLongerThanTheRetention() {

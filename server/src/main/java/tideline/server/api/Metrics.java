@@ -72,7 +72,12 @@ public final class Metrics {
     private static void traffic(Status status, Exposition out) {
         Status.Received received = status.received();
         out.counter("received_deltas_total", "Deltas begun.", received.deltas());
-        out.counter("received_snapshots_total", "Snapshots installed.", received.snapshots());
+        out.counter(
+                "received_snapshots_total", "Snapshots installed for a gap that no log covered.", received.snapshots());
+        out.counter(
+                "received_compacted_total",
+                "Catch-ups that came compacted, though a log covered the gap.",
+                received.compacted());
         out.counter("received_writes_total", "Writes newly logged from peers.", received.writes());
         out.counter("received_duplicates_total", "Writes that came though already held.", received.duplicates());
         out.counter("received_bytes_total", "Bytes read from links.", received.bytes());

@@ -88,7 +88,7 @@ final class Subscription {
     private Cursor advance(Cursor cursor) throws IOException {
         Extent extent = storage.log().extent();
         if (changes.endOf(extent).installed() != cursor.installed()) {
-            return reset("snapshot", "this replica installed a snapshot, whose writes are not in its log");
+            return reset("snapshot", "this replica skipped writes, by installing a snapshot or a compacted transfer");
         }
         if (cursor.position() == extent.end()) {
             idle();

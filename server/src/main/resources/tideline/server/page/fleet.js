@@ -2,7 +2,7 @@
 // need a look, so that it stays short with thousands.
 
 import { byId, element } from "./dom.js";
-import { count, duration } from "./format.js";
+import { METHODS, count, duration } from "./format.js";
 
 const MOST_ROWS = 50;
 const MOSAIC_FROM_REPLICAS = 25;
@@ -46,7 +46,7 @@ function linked(link) {
   return {
     name: link.peer,
     standing: current ? "current" : "behind",
-    detail: current ? (link.streaming ? "" : "standing by") : `by ${link.peer_verdict === "below-cutoff" ? "snapshot" : "delta"}${timeLeft}`,
+    detail: current ? (link.streaming ? "" : "standing by") : `${METHODS[link.peer_method ?? "delta"]}${timeLeft}`,
     silentSeconds: link.silent_millis / 1000,
     lacks: link.peer_missing_writes,
     unsafe: link.peer_unsent_writes,

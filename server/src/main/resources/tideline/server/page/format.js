@@ -6,6 +6,9 @@ const rounded = (number) => (number < 1e6 ? count(number) : number.toLocaleStrin
 
 export const counted = (number, noun) => `${rounded(number)} ${noun}${number === 1 ? "" : "s"}`;
 
+/** The ways in which missing writes can come. */
+export const METHODS = { delta: "write by write", compacted: "compacted", snapshot: "by snapshot" };
+
 export function bytes(number) {
   if (number < 1000) return `${number} B`;
   const thousands = Math.floor(Math.log10(number) / 3);

@@ -1,7 +1,7 @@
 // The replica's own state, and its progress in both directions.
 
 import { byId, element } from "./dom.js";
-import { bytes, count, counted, duration } from "./format.js";
+import { METHODS, bytes, count, counted, duration } from "./format.js";
 
 const STATES = {
   current: { tone: "good", title: "Current", meaning: "It holds what its peers have announced." },
@@ -30,12 +30,14 @@ export function showStatus(status) {
     eta: largest(links, "eta_seconds"),
     links,
     unknown: status.state !== "current",
+    how: method(links),
   });
   showTransfer("sending", "To send", {
     writes: Math.max(status.unsent_writes, largest(links, "peer_missing_writes")),
     eta: largest(links, "peer_eta_seconds"),
     links,
     unknown: false,
+    how: "",
   });
   showFigures(status);
 }
@@ -59,6 +61,13 @@ function asOf({ current_as_of_millis: millis }) {
   return `Complete as of ${then.toDateString() === new Date().toDateString() ? then.toLocaleTimeString() : then.toLocaleString()}.`;
 }
 
+/** How the largest backlog is coming, and why. */
+function method(links) {
+  const most = largest(links, "missing_writes");
+  const link = links.find((each) => each.method && each.missing_writes === most);
+  return most && link ? `Coming ${METHODS[link.method]} from ${link.peer}: ${link.method_reason}.` : "";
+}
+
 function warnings(status) {
   return [
     status.disk_full && "The disk is full: writes are refused until there is room.",
@@ -68,7 +77,7 @@ function warnings(status) {
   ].filter(Boolean);
 }
 
-function showTransfer(direction, title, { writes, eta, links, unknown }) {
+function showTransfer(direction, title, { writes, eta, links, unknown, how }) {
   const { tone, amount, outlook, done } = describe(writes, eta, links.length > 0, unknown, shareDone(backlogs[direction], writes, eta));
   const bar = element("div", {});
   bar.style.width = `${100 * done}%`;
@@ -78,6 +87,7 @@ function showTransfer(direction, title, { writes, eta, links, unknown }) {
     element("strong", {}, amount),
     element("div", { className: "track" }, bar),
     element("p", { className: "quiet" }, outlook),
+    element("p", { className: "quiet" }, how),
   );
 }
 
@@ -99,7 +109,8 @@ function describe(writes, eta, linked, unknown, done) {
 function showFigures({ unsent_writes, received, sent, log, clock_map_entries }) {
   const figure = (title, value, note) =>
     element("div", { className: "card" }, element("dt", {}, title), element("dd", {}, value), element("dd", { className: "quiet" }, note));
-  const traffic = ({ writes, snapshots }) => `${counted(writes, "write")}, ${counted(snapshots, "snapshot")}`;
+  const traffic = ({ writes, snapshots, compacted }) =>
+    `${counted(writes, "write")}, ${counted(snapshots, "snapshot")}${compacted ? `, ${count(compacted)} compacted` : ""}`;
   byId("figures").replaceChildren(
     figure("Not yet safe", count(unsent_writes), "own writes that no peer has"),
     figure("Received since start", bytes(received.bytes), traffic(received)),

@@ -30,13 +30,13 @@ public final class Links implements Installation.Barrier {
     private final Tree tree;
     private final Herald herald;
     private final Absences absences;
+    private final SnapshotPolicy snapshotPolicy;
     private final List<Link> links = new ArrayList<>();
 
     /** Replaced, never changed, so that a link may close while they are being visited. Oldest first. */
     private List<Session> sessions = List.of();
 
     private long maySendOnMillis;
-    private long firstUpMillis;
 
     public Links(Parts parts, Standing standing, MemoKeeper memo) {
         this.parts = parts;
@@ -46,6 +46,7 @@ public final class Links implements Installation.Barrier {
         dialler = new Dialler(context, this);
         tree = new Tree(context);
         absences = new Absences(context);
+        snapshotPolicy = new SnapshotPolicy(context, dialler, absences);
         herald = new Herald(context, standing);
         maySendOnMillis = context.nowMillis();
     }
@@ -152,7 +153,7 @@ public final class Links implements Installation.Barrier {
     }
 
     void onUp(Session session, Holding sent, Common common) {
-        firstUpMillis = sessions.stream().anyMatch(Session::isDepot) ? firstUpMillis : context.nowMillis();
+        snapshotPolicy.onLinkUp(sessions);
         sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
         absences.returned(session.link().name());
         if (parts.logged().firstMissing(common.yours(), 0) < common.yours().size()) {
@@ -198,19 +199,8 @@ public final class Links implements Installation.Barrier {
                 .anyMatch(link -> link.hasProceeded() && link.hello() instanceof Hello hello && peer.test(hello));
     }
 
-    /** A depot that installs a snapshot forces one on each of its trains, so it first tries every hope of a delta. */
-    boolean settlesForSnapshotFrom(Session offering) {
-        if (!context.isDepot()) {
-            return true;
-        }
-        long nowMillis = context.nowMillis();
-        boolean othersMayYetAnswer = !dialler.hasHeardFromAll() && nowMillis - firstUpMillis < Tree.GRAFT_MILLIS;
-        return !othersMayYetAnswer
-                && sessions.stream()
-                        .filter(other -> other != offering && other.isDepot())
-                        .filter(other ->
-                                !offering.isDepot() || !other.heard().holding().needsSnapshot())
-                        .noneMatch(other -> other.heard().targets().overdueWrite(nowMillis) != null);
+    boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
+        return snapshotPolicy.accepts(offering, offeredMillis, sessions, isRestoring());
     }
 
     private void dropSilent() {

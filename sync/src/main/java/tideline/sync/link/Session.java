@@ -181,9 +181,12 @@ final class Session implements Inbound.Link {
                 isStreaming(),
                 heartbeat == null ? null : heartbeat.stance().state(),
                 inbound.verdict() == null ? null : inbound.verdict().kind().toString(),
+                inbound.method(),
+                inbound.methodReason(),
                 missing,
                 inbound.etaSeconds(),
                 outbound.verdict() == null ? null : outbound.verdict().kind().toString(),
+                outbound.method(),
                 outbound.missingWrites(),
                 outbound.etaSeconds(),
                 heartbeat == null ? 0 : heartbeat.unsentWrites(),
@@ -220,8 +223,8 @@ final class Session implements Inbound.Link {
     }
 
     @Override
-    public boolean settlesForSnapshot() {
-        return links.settlesForSnapshotFrom(this);
+    public boolean settlesForSnapshot(long offeredMillis) {
+        return links.settlesForSnapshotFrom(this, offeredMillis);
     }
 
     private boolean needsSnapshot() {

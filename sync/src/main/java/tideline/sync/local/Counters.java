@@ -6,6 +6,7 @@ import tideline.sync.Status;
 public final class Counters {
     public long deltasReceived;
     public long snapshotsInstalled;
+    public long compactedInstalled;
     public long writesReceived;
     public long duplicates;
     public long bytesReceived;
@@ -18,7 +19,8 @@ public final class Counters {
     public long highestStampReceived;
 
     public Status.Received received() {
-        return new Status.Received(deltasReceived, snapshotsInstalled, writesReceived, duplicates, bytesReceived);
+        return new Status.Received(
+                deltasReceived, snapshotsInstalled, compactedInstalled, writesReceived, duplicates, bytesReceived);
     }
 
     public Status.Sent sent() {

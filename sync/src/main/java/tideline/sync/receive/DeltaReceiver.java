@@ -58,6 +58,10 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
     private long loggedThrough = -1;
     private long loggedWrites;
+    /** Of the messages that have been logged, duplicates and all. */
+    private long sampledBytes;
+
+    private long sampledWrites;
     private boolean begun;
     private boolean closed;
 
@@ -92,6 +96,11 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         return loggedThrough < ruling.logEnd();
     }
 
+    /** What the missing writes will take on the link, if they are like those so far. */
+    long missingBytes() {
+        return sampledWrites == 0 ? 0 : (long) ((double) missingWrites() * sampledBytes / sampledWrites);
+    }
+
     boolean isFarBehind() {
         return begun && missingWrites() > context.tuning().liveWrites();
     }
@@ -99,6 +108,11 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
     @Override
     public boolean isClosed() {
         return closed;
+    }
+
+    @Override
+    public boolean isOver() {
+        return false;
     }
 
     @Override
@@ -159,6 +173,8 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
             case Delivery.Rejected(var reason) -> peer.drop(reason);
             case Delivery.Logged(var fresh, long duplicates, long logEnd) -> {
                 count(fresh, duplicates);
+                sampledBytes += arrival.sizeBytes;
+                sampledWrites += Blocks.writeCount(fresh) + duplicates;
                 // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
                 sink.confirmations().confirm(sink.confirmations().ownPartOf(fresh));
                 if (!closed) {

@@ -1,6 +1,7 @@
 package tideline.sync.receive;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
@@ -8,21 +9,31 @@ import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.clock.Spans;
 import tideline.clock.Verdict;
+import tideline.store.SnapshotCost;
+import tideline.sync.CatchUpMethod;
 import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.local.Context;
+import tideline.sync.staging.Failure;
+import tideline.sync.staging.StagedTransfer;
 import tideline.sync.wire.Message.Ancestry;
 import tideline.sync.wire.Message.AncestryWanted;
 import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.End;
+import tideline.sync.wire.Message.Estimate;
+import tideline.sync.wire.Message.EstimateWanted;
+import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
+import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.Peer;
+import tideline.sync.wire.Plan;
 
 /**
  * The requester's side of one link: asks for a verdict, and decides whether to take what it offers. Whatever goes wrong
@@ -48,8 +59,8 @@ public final class Inbound {
 
         void counted(long freshWrites, long duplicates);
 
-        /** False while there is hope of a delta from another peer. */
-        boolean settlesForSnapshot();
+        /** False while there is hope of a delta from another peer. This one has offered none since that time. */
+        boolean settlesForSnapshot(long offeredMillis);
     }
 
     private sealed interface Phase {}
@@ -57,22 +68,40 @@ public final class Inbound {
     /** @param needsTurn whether the last verdict was turned down for want of the turn */
     private record Idle(boolean needsTurn) implements Phase {}
 
-    private record Asked(long round, boolean answeredInquiry) implements Phase {}
+    private record Asked(
+            Question question,
+            boolean answeredInquiry,
+            @Nullable Plan plan) implements Phase {}
 
     private record Receiving(Intake intake) implements Phase {}
 
+    /** What a request rested on. Another link may change the turn or the staged transfer before the answer comes. */
+    private record Question(
+            long turnRound,
+            long stagedGeneration,
+            long stagedEntries,
+            @Nullable Resume resume) {}
+
     private final Sink sink;
     private final Context context;
+    private final Installation installation;
+    private final StagedTransfer staged;
+    private final CompactionPolicy compaction;
     private final Peer peer;
     private final Link link;
     private Phase phase = new Idle(false);
     private long stream;
     private long nextAskMillis;
     private @Nullable Ruling ruling;
+    private @Nullable CatchUpMethod method;
+    private long belowCutoffSinceMillis;
 
     public Inbound(Sink sink, Peer peer, Link link) {
         this.sink = sink;
         this.context = sink.context();
+        this.installation = sink.installation();
+        this.staged = installation.staged();
+        this.compaction = installation.compaction();
         this.peer = peer;
         this.link = link;
         this.nextAskMillis = context.nowMillis();
@@ -80,22 +109,13 @@ public final class Inbound {
 
     /** Starts or stops the stream, as the link is wanted or not. */
     public void pump(boolean wanted) {
-        if (phase instanceof Receiving(DeltaReceiver delta)) {
-            reviewTurn(delta);
+        if (phase instanceof Receiving(var intake)) {
+            review(intake);
         }
         if (!wanted) {
             cancel();
         } else if (phase instanceof Idle(boolean needsTurn) && mayAsk(needsTurn)) {
-            StagedSnapshot staged = sink.installation().resumable();
-            phase = new Asked(sink.turn().round(), false);
-            nextAskMillis = context.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
-            ClockMap newest = context.newest();
-            peer.send(new Request(
-                    ++stream,
-                    newest,
-                    newest.writtenBy(peer.name(), context.lineage()),
-                    staged == null ? 0 : staged.id(),
-                    staged == null ? 0 : staged.chunks()));
+            ask();
         }
     }
 
@@ -106,7 +126,11 @@ public final class Inbound {
         switch (message) {
             case AncestryWanted wanted -> answer(wanted);
             case Ruling given -> consider(given);
+            case PlanChosen chosen -> on(chosen);
+            case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
             case Writes writes -> intake(DeltaReceiver.class).on(writes);
+            case Estimate estimate -> considerCompacting(intake(DeltaReceiver.class), estimate.cost());
+            case KeyReached reached -> intake(SnapshotReceiver.class).on(reached);
             case Offer offer -> intake(SnapshotReceiver.class).on(offer);
             case Chunk chunk -> intake(SnapshotReceiver.class).on(chunk);
             case SnapshotSent _ -> intake(SnapshotReceiver.class).onLastChunk();
@@ -137,6 +161,19 @@ public final class Inbound {
         return ruling == null ? null : ruling.verdict();
     }
 
+    public @Nullable CatchUpMethod method() {
+        return method;
+    }
+
+    public @Nullable String methodReason() {
+        return switch (method) {
+            case null -> null;
+            case DELTA -> "the peer's log covers the gap";
+            case COMPACTED -> compaction.reason();
+            case SNAPSHOT -> "the gap starts before the peer's log does";
+        };
+    }
+
     public long missingWrites() {
         return phase instanceof Receiving(var intake) ? intake.missingWrites() : 0;
     }
@@ -156,6 +193,19 @@ public final class Inbound {
         }
     }
 
+    private void review(Intake intake) {
+        if (intake.isOver() && staged.failure() == Failure.MALFORMED) {
+            peer.drop("bad snapshot");
+        } else if (intake.isOver() || (holdsTurn() && installation.isUnderWay())) {
+            close();
+        } else if (intake instanceof DeltaReceiver delta) {
+            reviewTurn(delta);
+            if (holdsTurn() && mayStageCompacted() && compaction.shouldAsk(peer, delta.missingBytes())) {
+                peer.send(new EstimateWanted(stream, context.newest()));
+            }
+        }
+    }
+
     /** A depot's live stream that has fallen far behind is a backlog again, and no other should fetch it too. */
     private void reviewTurn(DeltaReceiver delta) {
         if (peer.role() == Role.DEPOT && delta.isFarBehind()) {
@@ -164,24 +214,64 @@ public final class Inbound {
             }
         } else if (holdsTurn() && !delta.hasBacklog()) {
             sink.turn().release(this);
+            compaction.onCaughtUp();
             context.changed();
         }
     }
 
     private boolean mayAsk(boolean needsTurn) {
         // Blocks of an ended stream may still be reaching the log, and a map without them would fetch them twice.
-        boolean mapIsSettled =
-                !sink.installation().isUnderWay() && !sink.committer().isLoggingOrphans();
+        boolean mapIsSettled = !installation.isUnderWay()
+                && staged.isSettled()
+                && !sink.committer().isLoggingOrphans();
         return mapIsSettled
                 && context.nowMillis() >= nextAskMillis
                 && (!needsTurn || sink.turn().isOpenTo(this));
     }
 
+    private void ask() {
+        stream++;
+        nextAskMillis = context.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
+        boolean compacted = mayStageCompacted() && (compaction.isWanted() || !staged.isEmpty());
+        boolean resumes = peer.canTake(Resume.class) && !staged.isEmpty() && !staged.isComplete();
+        Resume resume = compacted || resumes ? new Resume(stream, staged.progress(), compacted) : null;
+        phase = new Asked(
+                new Question(sink.turn().round(), staged.generation(), staged.entries(), resume), false, null);
+        if (resume != null) {
+            peer.send(resume);
+        }
+        ClockMap newest = context.newest();
+        ClockMap theirs = newest.writtenBy(peer.name(), context.lineage());
+        peer.send(new Request(stream, newest, theirs, staged.snapshotId(), staged.snapshotChunks()));
+    }
+
+    /** One that is complete already is waiting for this replica's upload, and a delta makes use of the time. */
+    private boolean mayStageCompacted() {
+        return compaction.allowsFrom(peer) && !staged.isComplete() && installation.hasRoom();
+    }
+
+    private void considerCompacting(DeltaReceiver delta, SnapshotCost cost) {
+        // A peer that is below this replica's cutoff may not take its upload, and the install would wait for that.
+        if (mayStageCompacted()
+                && !context.isBelowCutoff(link.heldByPeer())
+                && compaction.shouldSwitch(peer, delta.missingBytes(), cost)) {
+            close();
+        }
+    }
+
+    private void on(PlanChosen chosen) {
+        if (!(phase instanceof Asked asked && asked.question().resume() instanceof Resume resume)
+                || (chosen.plan() == Plan.TAIL && !resume.progress().needsTail())) {
+            throw new MalformedException("a plan that nobody asked for");
+        }
+        phase = new Asked(asked.question(), true, chosen.plan());
+    }
+
     private void answer(AncestryWanted wanted) {
-        if (!(phase instanceof Asked(long round, boolean answered)) || answered) {
+        if (!(phase instanceof Asked asked) || asked.answeredInquiry()) {
             throw new MalformedException("an inquiry out of turn");
         }
-        phase = new Asked(round, true);
+        phase = new Asked(asked.question(), true, null);
         List<Clock> clocks = link.heldByPeer().clocksMissing(ClockMap.of(wanted.heads()));
         int from = 0;
         do {
@@ -195,25 +285,60 @@ public final class Inbound {
         if (!(phase instanceof Asked asked)) {
             throw new MalformedException("a second verdict");
         }
+        boolean belowCutoff = isBelowCutoff(given);
+        belowCutoffSinceMillis = isBelowCutoff(ruling) ? belowCutoffSinceMillis : context.nowMillis();
         ruling = given;
         context.report(new Event.VerdictReceived(peer.name(), given.verdict()));
-        boolean snapshot = given.verdict().kind() == Verdict.Kind.BELOW_CUTOFF;
+        Plan plan = Objects.requireNonNullElse(asked.plan(), belowCutoff ? Plan.SNAPSHOT : Plan.DELTA);
+        boolean stages = plan != Plan.DELTA;
         long obtainableElsewhere = peer.role() == Role.DEPOT ? given.verdict().missingWrites() : given.relayedWrites();
-        boolean lacksRoom =
-                sink.committer().isDiskFull() || sink.installation().shortfall().persists();
-        if (snapshot && (sink.installation().isUnderWay() || lacksRoom || !link.settlesForSnapshot())) {
+        if (stages && !mayStage(belowCutoff)) {
             nextAskMillis = context.nowMillis() + SNAPSHOT_RETRY_MILLIS;
             cancel();
-        } else if ((snapshot || obtainableElsewhere > 0) && !sink.turn().take(this, asked.round())) {
+        } else if (belowCutoff && staged.isComplete()) {
+            installation.stopWaitingForUpload();
+            close();
+        } else if ((stages || obtainableElsewhere > 0)
+                && !sink.turn().take(this, asked.question().turnRound())) {
             // No cancel is sent, so the peer's lease keeps the delta possible until the turn comes.
             phase = new Idle(true);
             wakeAt(nextAskMillis);
+        } else if (stages && !isStagedAsWhenAsked(asked.question())) {
+            close();
         } else {
-            phase = new Receiving(
-                    snapshot
-                            ? new SnapshotReceiver(sink, peer, given, this::close)
-                            : new DeltaReceiver(sink, peer, link, given));
+            method = !stages ? CatchUpMethod.DELTA : belowCutoff ? CatchUpMethod.SNAPSHOT : CatchUpMethod.COMPACTED;
+            follow(plan, given, asked.plan() != null);
         }
+    }
+
+    private boolean mayStage(boolean belowCutoff) {
+        return !installation.isUnderWay()
+                && installation.hasRoom()
+                && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));
+    }
+
+    private boolean isStagedAsWhenAsked(Question question) {
+        return staged.generation() == question.stagedGeneration() && staged.entries() == question.stagedEntries();
+    }
+
+    /** @param continues whether the source has taken account of what is staged */
+    private void follow(Plan plan, Ruling given, boolean continues) {
+        if (continues && plan != Plan.DELTA && !staged.isEmpty()) {
+            context.report(new Event.TransferResumed(peer.name(), plan));
+        }
+        switch (plan) {
+            case DELTA -> phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
+            case SNAPSHOT -> phase = new Receiving(new SnapshotReceiver(context, installation, peer, given, continues));
+            case TAIL -> phase = new Receiving(new TailReceiver(staged, peer, given));
+            case DIVERGED -> {
+                staged.dropLastSnapshot();
+                close();
+            }
+        }
+    }
+
+    private static boolean isBelowCutoff(@Nullable Ruling given) {
+        return given != null && given.verdict().kind() == Verdict.Kind.BELOW_CUTOFF;
     }
 
     private <T extends Intake> T intake(Class<T> kind) {

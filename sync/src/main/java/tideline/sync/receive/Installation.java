@@ -1,7 +1,5 @@
 package tideline.sync.receive;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.Event;
 import tideline.sync.local.Applier;
@@ -10,10 +8,11 @@ import tideline.sync.local.Confirmations;
 import tideline.sync.local.Context;
 import tideline.sync.local.Counters;
 import tideline.sync.local.Shown;
-import tideline.sync.receive.StagedSnapshot.Outcome;
+import tideline.sync.staging.SpoolEntry;
+import tideline.sync.staging.StagedTransfer;
 
 /**
- * Owns the one snapshot that may be staged, and installs it while local reads and writes go on:
+ * Installs the staged transfer once it is complete, while local reads and writes go on:
  *
  * <ol>
  *   <li>Stop logging remote writes, and apply those already logged, since the snapshot was trimmed by them.
@@ -24,17 +23,14 @@ import tideline.sync.receive.StagedSnapshot.Outcome;
  * </ol>
  */
 public final class Installation {
-    private static final long KEEP_MILLIS = 60 * 60_000;
-
-    private record Job(StagedSnapshot staged, String peer, Consumer<Outcome> then) {}
-
-    private sealed interface Phase {}
-
-    private record Idle() implements Phase {}
-
-    private record Draining(Job job) implements Phase {}
-
-    private record Merging() implements Phase {}
+    private enum Phase {
+        IDLE,
+        DRAINING,
+        MERGING,
+        MERGED,
+        RAISING,
+        RAISED
+    }
 
     /** The links, which must know when the log stops telling the whole story, and when it does again. */
     public interface Barrier {
@@ -49,9 +45,15 @@ public final class Installation {
     private final Applier applier;
     private final Confirmations confirmations;
     private final Shown shown;
-    private final Shortfall shortfall;
-    private @Nullable StagedSnapshot staging;
-    private Phase phase = new Idle();
+    private final StagedTransfer staged;
+    private final CompactionPolicy compaction;
+    private Phase phase = Phase.IDLE;
+
+    /**
+     * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
+     * transfer, which is only a convenience, waits until a peer has these.
+     */
+    private ClockMap uploadFirst;
 
     public Installation(
             Context context,
@@ -66,101 +68,126 @@ public final class Installation {
         this.applier = applier;
         this.confirmations = confirmations;
         this.shown = shown;
-        this.shortfall = new Shortfall(context);
+        staged = new StagedTransfer(context);
+        compaction = new CompactionPolicy(context);
+        uploadFirst = confirmations.written();
     }
 
     /** While this is so, the newest map is about to leap, and a request would be wasted. */
     public boolean isUnderWay() {
-        return !(phase instanceof Idle);
+        return phase != Phase.IDLE;
     }
 
     public boolean isMerging() {
-        return phase instanceof Merging;
+        return phase != Phase.IDLE && phase != Phase.DRAINING;
     }
 
     public void advance(Barrier barrier) {
-        if (phase instanceof Draining(var job) && isDrained(job)) {
-            merge(job, barrier);
-        } else if (phase instanceof Merging) {
+        if (isMerging()) {
             shown.withhold();
         }
+        phase = switch (phase) {
+            case IDLE -> isDue() ? drain() : phase;
+            case DRAINING ->
+                !committer.isLoggingDeliveries() && applier.hasApplied(Long.MAX_VALUE) ? merge(barrier) : phase;
+            case MERGING -> staged.isEmpty() ? finish(barrier, false) : phase;
+            case MERGED -> raise();
+            case RAISING -> phase;
+            case RAISED -> finish(barrier, true);
+        };
     }
 
-    /** Frees the space of a half-received snapshot that will never be finished. */
+    /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
     public void tick(Turn turn) {
-        if (staging != null
-                && !turn.isTaken()
-                && (staging.idleMillis() > KEEP_MILLIS
-                        || context.coverage(context.newest()).covers(staging.map()))) {
-            discard();
+        boolean isInTheWay = committer.isDiskFull() && !staged.isEmpty();
+        if (!isUnderWay() && !turn.isTaken() && (isInTheWay || staged.isStale() || staged.isOvertaken())) {
+            staged.discard();
         }
     }
 
-    @Nullable
-    StagedSnapshot resumable() {
-        if (staging != null && !staging.isSound()) {
-            discard();
+    StagedTransfer staged() {
+        return staged;
+    }
+
+    CompactionPolicy compaction() {
+        return compaction;
+    }
+
+    boolean hasRoom() {
+        return !committer.isDiskFull() && !staged.lacksRoom();
+    }
+
+    /** @param continues whether it goes on from what is staged, or else takes its place */
+    void stage(SpoolEntry.Start start, boolean continues) {
+        if (!continues && !staged.isEmpty()) {
+            staged.discard();
         }
-        return staging;
+        if (staged.isEmpty()) {
+            uploadFirst = confirmations.written();
+            compaction.onBegun();
+        }
+        staged.add(start);
     }
 
-    Shortfall shortfall() {
-        return shortfall;
+    /** No log at hand covers the gap any more, so the transfer is no longer only a convenience. */
+    void stopWaitingForUpload() {
+        uploadFirst = ClockMap.EMPTY;
+        context.changed();
     }
 
-    StagedSnapshot stage(long snapshotId, ClockMap map) {
-        discard();
-        staging = new StagedSnapshot(context, snapshotId, map);
-        return staging;
+    private boolean isDue() {
+        return staged.isComplete()
+                && (!staged.isCompacted()
+                        || context.coverage(confirmations.confirmed()).covers(uploadFirst));
     }
 
-    void install(StagedSnapshot staged, String peer, Consumer<Outcome> then) {
-        staging = null;
-        phase = new Draining(new Job(staged, peer, then));
+    private Phase drain() {
+        if (staged.isOvertaken()) {
+            staged.discard();
+            return Phase.IDLE;
+        }
         committer.holdDeliveries(true);
         context.changed();
+        return Phase.DRAINING;
     }
 
-    private boolean isDrained(Job job) {
-        return !job.staged().isBusy() && !committer.isLoggingDeliveries() && applier.hasApplied(Long.MAX_VALUE);
-    }
-
-    private void merge(Job job, Barrier barrier) {
-        phase = new Merging();
+    private Phase merge(Barrier barrier) {
         barrier.beforeInstall();
         shown.withhold();
-        job.staged().install(outcome -> onMerged(job, outcome, barrier));
+        staged.install(() -> enter(Phase.MERGED));
+        return Phase.MERGING;
     }
 
-    private void onMerged(Job job, Outcome outcome, Barrier barrier) {
-        if (outcome == Outcome.DONE) {
-            committer.raise(job.staged().map(), () -> onRaised(job, barrier));
-        } else {
-            finish(job, outcome, barrier);
+    private Phase raise() {
+        committer.raise(staged.map(), () -> enter(Phase.RAISED));
+        return Phase.RAISING;
+    }
+
+    private Phase finish(Barrier barrier, boolean installed) {
+        if (installed) {
+            count(staged.isCompacted());
+            confirmations.confirm(confirmations.ownPartOf(staged.map()));
+            compaction.onCaughtUp();
+            staged.discard();
         }
-    }
-
-    private void onRaised(Job job, Barrier barrier) {
-        counters.snapshotsInstalled++;
-        confirmations.confirm(confirmations.ownPartOf(job.staged().map()));
-        context.report(new Event.SnapshotInstalled(job.peer()));
-        finish(job, Outcome.DONE, barrier);
-    }
-
-    private void finish(Job job, Outcome outcome, Barrier barrier) {
-        phase = new Idle();
         shown.release();
-        job.staged().discard();
         committer.holdDeliveries(false);
-        barrier.afterInstall(outcome == Outcome.DONE);
-        job.then().accept(outcome);
+        barrier.afterInstall(installed);
         context.changed();
+        return Phase.IDLE;
     }
 
-    private void discard() {
-        if (staging != null) {
-            staging.discard();
-            staging = null;
+    private void count(boolean compacted) {
+        if (compacted) {
+            counters.compactedInstalled++;
+        } else {
+            counters.snapshotsInstalled++;
         }
+        context.report(new Event.SnapshotInstalled(compacted));
+    }
+
+    private void enter(Phase next) {
+        phase = next;
+        context.changed();
     }
 }

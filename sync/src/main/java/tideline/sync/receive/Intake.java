@@ -3,7 +3,7 @@ package tideline.sync.receive;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving of what a verdict promised. */
-sealed interface Intake permits DeltaReceiver, SnapshotReceiver {
+sealed interface Intake permits DeltaReceiver, SnapshotReceiver, TailReceiver {
     long missingWrites();
 
     @Nullable
@@ -11,6 +11,9 @@ sealed interface Intake permits DeltaReceiver, SnapshotReceiver {
 
     /** Whether anything has arrived yet. */
     boolean hasBegun();
+
+    /** Whether it wants no more, so that the stream must end and another be asked for. */
+    boolean isOver();
 
     void close();
 }

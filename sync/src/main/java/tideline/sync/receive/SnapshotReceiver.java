@@ -2,74 +2,99 @@ package tideline.sync.receive;
 
 import org.jspecify.annotations.Nullable;
 import tideline.clock.MalformedException;
+import tideline.clock.Verdict;
 import tideline.sync.local.Context;
 import tideline.sync.local.Pace;
+import tideline.sync.staging.SpoolEntry;
+import tideline.sync.staging.StagedTransfer;
 import tideline.sync.wire.Message.Chunk;
+import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Peer;
 
-/** Takes in a snapshot's chunks, and has it installed after the last. */
+/** Adds one snapshot to the staged transfer, from its offer to its last chunk. */
 final class SnapshotReceiver implements Intake {
-    private final Sink sink;
+    private enum Phase {
+        AWAITING_OFFER,
+        RECEIVING,
+        RECEIVED,
+        CLOSED
+    }
+
     private final Context context;
-    private final Peer peer;
+    private final Installation installation;
+    private final StagedTransfer staged;
     private final Ruling ruling;
-    private final Runnable askAgain;
+    private final boolean continues;
     private final Credit credit;
-    private final long startedMillis;
-    private @Nullable StagedSnapshot staging;
+    private Phase phase = Phase.AWAITING_OFFER;
+    private long generation;
     private Pace pace;
     private long totalChunks;
-    private long receivedBytes;
-    private boolean complete;
-    private boolean closed;
 
-    SnapshotReceiver(Sink sink, Peer peer, Ruling ruling, Runnable askAgain) {
-        this.sink = sink;
-        this.context = sink.context();
-        this.peer = peer;
+    /** @param continues whether the source goes on from what is staged; if not, its snapshot takes the place of that */
+    SnapshotReceiver(Context context, Installation installation, Peer peer, Ruling ruling, boolean continues) {
+        this.context = context;
+        this.installation = installation;
+        this.staged = installation.staged();
         this.ruling = ruling;
-        this.askAgain = askAgain;
-        startedMillis = context.nowMillis();
+        this.continues = continues;
+        generation = staged.generation();
         credit = new Credit(peer, ruling.stream());
         pace = new Pace(context.nowMillis(), 0);
     }
 
     void on(Offer offer) {
-        MalformedException.unless(staging == null, "a second offer");
-        MalformedException.unless(
-                context.coverage(context.newest()).covers(offer.base()), "a snapshot trimmed too far");
-        StagedSnapshot staged = sink.installation().resumable();
-        if (offer.firstChunk() == 0) {
-            staging = sink.installation().stage(offer.snapshotId(), offer.map());
-        } else if (staged != null && staged.id() == offer.snapshotId() && staged.chunks() == offer.firstChunk()) {
-            staging = staged;
-        } else {
-            askAgain.run();
+        if (!isStillWanted(Phase.AWAITING_OFFER)) {
+            return;
         }
+        if (offer.firstChunk() == 0) {
+            boolean compacted = ruling.verdict().kind() != Verdict.Kind.BELOW_CUTOFF;
+            installation.stage(
+                    new SpoolEntry.Start(offer.snapshotId(), offer.base(), offer.map(), compacted), continues);
+            generation = staged.generation();
+        } else {
+            MalformedException.unless(
+                    staged.snapshotId() == offer.snapshotId() && staged.snapshotChunks() == offer.firstChunk(),
+                    "it resumes a snapshot in the wrong place");
+        }
+        phase = Phase.RECEIVING;
         pace = new Pace(context.nowMillis(), -offer.firstChunk());
     }
 
     void on(Chunk chunk) {
-        StagedSnapshot staged = offered();
-        int sizeBytes = chunk.bytes().length;
-        credit.received(sizeBytes);
-        receivedBytes += sizeBytes;
-        totalChunks = chunk.total();
-        pace.note(context.nowMillis(), -staged.chunks());
-        staged.add(chunk.bytes(), outcome -> react(outcome, () -> credit.confirm(sizeBytes)));
+        if (isStillWanted(Phase.RECEIVING)) {
+            int sizeBytes = chunk.bytes().length;
+            credit.received(sizeBytes);
+            totalChunks = chunk.total();
+            pace.note(context.nowMillis(), -staged.snapshotChunks());
+            staged.add(new SpoolEntry.Chunk(chunk.bytes()), () -> confirm(sizeBytes));
+        }
+    }
+
+    void on(KeyReached reached) {
+        if (isStillWanted(Phase.RECEIVING)) {
+            staged.reach(reached.key());
+        }
     }
 
     void onLastChunk() {
-        StagedSnapshot staged = offered();
-        complete = true;
-        sink.installation().install(staged, peer.name(), outcome -> react(outcome, askAgain));
+        if (isStillWanted(Phase.RECEIVING)) {
+            phase = Phase.RECEIVED;
+            staged.add(new SpoolEntry.End());
+        }
+    }
+
+    /** Not before the store has taken it all in, since the source holds its log for this stream until then. */
+    @Override
+    public boolean isOver() {
+        return staged.generation() != generation || (phase == Phase.RECEIVED && staged.isSettled());
     }
 
     @Override
     public boolean hasBegun() {
-        return staging != null && staging.chunks() > 0;
+        return phase == Phase.RECEIVED || (phase == Phase.RECEIVING && staged.snapshotChunks() > 0);
     }
 
     @Override
@@ -79,33 +104,28 @@ final class SnapshotReceiver implements Intake {
 
     @Override
     public @Nullable Long etaSeconds() {
-        return staging == null || totalChunks == 0
+        return phase != Phase.RECEIVING || totalChunks == 0
                 ? null
-                : pace.etaSeconds(Math.max(0, totalChunks - staging.chunks()));
+                : pace.etaSeconds(Math.max(0, totalChunks - staged.snapshotChunks()));
     }
 
     @Override
     public void close() {
-        closed = true;
+        phase = Phase.CLOSED;
     }
 
-    private StagedSnapshot offered() {
-        if (staging == null || complete) {
-            throw new MalformedException("a chunk of no snapshot");
+    /** False if the staged transfer has been thrown away meanwhile, which the source cannot know. */
+    private boolean isStillWanted(Phase expected) {
+        if (staged.generation() != generation) {
+            return false;
         }
-        return staging;
+        MalformedException.unless(phase == expected, "a snapshot's messages are out of order");
+        return true;
     }
 
-    private void react(StagedSnapshot.Outcome outcome, Runnable onDone) {
-        if (!closed) {
-            switch (outcome) {
-                case DONE -> onDone.run();
-                case DISK_FULL -> {
-                    sink.installation().shortfall().note(receivedBytes, context.nowMillis() - startedMillis);
-                    askAgain.run();
-                }
-                case MALFORMED -> peer.drop("bad snapshot");
-            }
+    private void confirm(int sizeBytes) {
+        if (phase != Phase.CLOSED) {
+            credit.confirm(sizeBytes);
         }
     }
 }

@@ -17,6 +17,7 @@ import tideline.sync.local.Context;
 import tideline.sync.local.Pace;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.Peer;
+import tideline.sync.wire.Plan;
 
 /**
  * Sends a peer what it lacks of the log, in log order, for as long as the link lasts. Catching up and streaming live
@@ -35,6 +36,10 @@ final class DeltaSender implements Transfer {
     private final Peer peer;
     private final long stream;
     private final boolean followsFeed;
+
+    /** A tail is only staged, and may be thrown away, so confirming it makes no write safe. */
+    private final boolean isLoggedByPeer;
+
     private final Window<Note> window;
     private final long verdictEnd;
     private final Pace pace;
@@ -56,12 +61,13 @@ final class DeltaSender implements Transfer {
     private boolean stuck;
     private boolean closed;
 
-    DeltaSender(Source source, Peer peer, long stream, Coverage held, long missingWrites, long verdictEnd) {
+    DeltaSender(Source source, Peer peer, long stream, Need need, long missingWrites, long verdictEnd) {
         this.source = source;
         this.context = source.context();
         this.peer = peer;
         this.stream = stream;
-        this.held = held;
+        this.held = need.held();
+        isLoggedByPeer = need.plan() == Plan.DELTA;
         followsFeed = context.isDepot() && peer.role() == Role.TRAIN;
         window = new Window<>(context.tuning().minWindowBytes());
         this.verdictEnd = verdictEnd;
@@ -121,7 +127,7 @@ final class DeltaSender implements Transfer {
         window.confirm(messages, confirmedMillis, note -> {
             confirmedThrough = note.through();
             unconfirmedBacklog -= note.writes();
-            source.confirmations().confirm(note.ownWrites());
+            source.confirmations().confirm(isLoggedByPeer ? note.ownWrites() : ClockMap.EMPTY);
         });
         // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
         lagging = context.log().extent().end() - confirmedThrough

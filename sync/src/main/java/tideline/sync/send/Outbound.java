@@ -11,6 +11,7 @@ import tideline.clock.Spans;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.log.Extent;
+import tideline.sync.CatchUpMethod;
 import tideline.sync.Event;
 import tideline.sync.local.Context;
 import tideline.sync.wire.Message.Ack;
@@ -19,10 +20,15 @@ import tideline.sync.wire.Message.AncestryWanted;
 import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.End;
+import tideline.sync.wire.Message.Estimate;
+import tideline.sync.wire.Message.EstimateWanted;
+import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Peer;
+import tideline.sync.wire.Plan;
 
 /** The source's side of one link: judges each request, and runs the transfer that the verdict calls for. */
 public final class Outbound {
@@ -33,17 +39,20 @@ public final class Outbound {
     }
 
     /** A request that has no verdict yet. */
-    private record Pending(Request request, Coverage held) {}
+    private record Pending(Request request, @Nullable Resume resume, Coverage held) {}
 
     private final Source source;
     private final Context context;
     private final Peer peer;
     private final Common common;
     private long stream;
+    private @Nullable Resume resume;
     private @Nullable Pending pending;
     private Inquiry inquiry = Inquiry.NOT_MADE;
     private @Nullable Transfer transfer;
     private @Nullable Verdict verdict;
+    private @Nullable CatchUpMethod method;
+    private boolean estimating;
     private boolean suspended;
 
     public Outbound(Source source, Peer peer, Common common) {
@@ -54,14 +63,18 @@ public final class Outbound {
     }
 
     public void on(ToSource message) {
-        if (message.stream() != stream && !(message instanceof Request)) {
+        if (message.stream() != stream && !(message instanceof Request || message instanceof Resume)) {
             return;
         }
         switch (message) {
+            case Resume next -> resume = next;
+            case EstimateWanted wanted -> estimate(wanted);
             case Request request -> {
                 close();
                 stream = request.stream();
-                pending = new Pending(request, heldBy(request.newest()));
+                pending = new Pending(
+                        request, resume != null && resume.stream() == stream ? resume : null, heldBy(request.newest()));
+                resume = null;
                 inquiry = Inquiry.NOT_MADE;
                 pump();
             }
@@ -119,7 +132,7 @@ public final class Outbound {
 
     public void pump() {
         if (pending != null && !suspended && inquiry != Inquiry.WAITING) {
-            judge(pending.request(), pending.held());
+            judge(pending.request(), pending.resume(), pending.held());
         }
         if (transfer != null && transfer.isStuck()) {
             end();
@@ -147,6 +160,10 @@ public final class Outbound {
         return verdict;
     }
 
+    public @Nullable CatchUpMethod method() {
+        return method;
+    }
+
     public void noteLoggedFromPeer(long writes) {
         if (transfer instanceof DeltaSender delta) {
             delta.noteLoggedFromPeer(writes);
@@ -170,7 +187,7 @@ public final class Outbound {
     }
 
     /** The verdict and the lease are one step on the loop, and so is truncation: neither can slip past the other. */
-    private void judge(Request request, Coverage held) {
+    private void judge(Request request, @Nullable Resume resumed, Coverage held) {
         Extent extent = context.log().extent();
         if (inquiry == Inquiry.NOT_MADE) {
             List<Tag> doubtful = doubtfulHeads(request, held, extent.newest());
@@ -185,13 +202,21 @@ public final class Outbound {
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
         long missing = given.missingWrites();
         long relayed = missing - held.countMissing(source.confirmations().written());
-        boolean snapshot = given.kind() == Verdict.Kind.BELOW_CUTOFF;
-        transfer = snapshot
-                ? new SnapshotSender(source, peer, request, held, missing)
-                : new DeltaSender(source, peer, stream, held, missing, extent.end());
+        Need need = Need.of(given, held, resumed, extent, source.snapshots().hasRoom());
+        transfer = switch (need.plan()) {
+            case DELTA -> new DeltaSender(source, peer, stream, need, missing, extent.end());
+            case TAIL ->
+                new DeltaSender(source, peer, stream, need, need.held().countMissing(extent.newest()), extent.end());
+            case SNAPSHOT -> new SnapshotSender(source, peer, request, need, missing);
+            case DIVERGED -> null;
+        };
         boolean busy = missing > context.tuning().liveWrites()
-                && (snapshot ? source.snapshotSlots() : source.deltaSlots()).isCrowded();
+                && (need.plan() == Plan.SNAPSHOT ? source.snapshotSlots() : source.deltaSlots()).isCrowded();
         verdict = given;
+        method = need.method();
+        if (resumed != null) {
+            peer.send(new PlanChosen(stream, need.plan()));
+        }
         context.report(new Event.VerdictGiven(peer.name(), given));
         peer.send(new Ruling(stream, given, relayed, extent.end(), busy));
     }
@@ -220,6 +245,17 @@ public final class Outbound {
         return map.heads().stream()
                 .filter(head -> !context.lineage().knows(head.clock()))
                 .toList();
+    }
+
+    /** One at a time, since each reads a sample of the store. The requester asks again if it hears nothing. */
+    private void estimate(EstimateWanted wanted) {
+        if (!estimating) {
+            estimating = true;
+            source.snapshots().estimate(heldBy(wanted.newest()), cost -> {
+                estimating = false;
+                cost.ifPresent(known -> peer.send(new Estimate(wanted.stream(), known)));
+            });
+        }
     }
 
     private void end() {

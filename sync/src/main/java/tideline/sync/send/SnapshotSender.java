@@ -3,10 +3,13 @@ package tideline.sync.send;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.store.SnapshotChunk;
+import tideline.sync.CatchUpMethod;
 import tideline.sync.Event;
 import tideline.sync.local.Context;
 import tideline.sync.local.Pace;
 import tideline.sync.wire.Message.Chunk;
+import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.SnapshotSent;
@@ -21,7 +24,7 @@ final class SnapshotSender implements Transfer {
     private final Context context;
     private final Peer peer;
     private final Request request;
-    private final Coverage held;
+    private final Need need;
     private final long missingWrites;
     private final Window<Integer> window;
     private final Pace pace;
@@ -33,12 +36,12 @@ final class SnapshotSender implements Transfer {
     private boolean reading;
     private boolean finished;
 
-    SnapshotSender(Source source, Peer peer, Request request, Coverage held, long missingWrites) {
+    SnapshotSender(Source source, Peer peer, Request request, Need need, long missingWrites) {
         this.source = source;
         this.context = source.context();
         this.peer = peer;
         this.request = request;
-        this.held = held;
+        this.need = need;
         this.missingWrites = missingWrites;
         window = new Window<>(context.tuning().minWindowBytes());
         confirmedMillis = context.nowMillis();
@@ -48,17 +51,27 @@ final class SnapshotSender implements Transfer {
     }
 
     Coverage held() {
-        return held;
+        return need.held();
+    }
+
+    byte[] fromKey() {
+        return need.progress().nextKey();
+    }
+
+    /** A prepared snapshot has chunks that an old peer cannot read, and completes keys only some megabytes at a time. */
+    boolean takesPrepared() {
+        return peer.canTake(KeyReached.class) && !need.progress().needsSmallPieces();
     }
 
     boolean hasBegun(Snapshot candidate) {
-        return request.snapshotId() == candidate.id() && request.stagedChunks() <= candidate.chunks();
+        return request.snapshotId() == candidate.id()
+                && request.stagedChunks() <= candidate.chunks().count();
     }
 
     void begin(Snapshot chosen) {
         snapshot = chosen;
-        chosen.retain();
-        leasedFrom = context.log().find(context.coverage(chosen.map()));
+        chosen.retain(peer.canTake(KeyReached.class));
+        leasedFrom = firstNeededAfter(chosen);
         confirmedMillis = context.nowMillis();
         renewLease();
         nextChunk = hasBegun(chosen) ? (int) request.stagedChunks() : 0;
@@ -71,7 +84,12 @@ final class SnapshotSender implements Transfer {
         context.report(new Event.SnapshotOffered(peer.name(), nextChunk));
         peer.send(
                 nextChunk == 0
-                        ? new Offer(request.stream(), chosen.id(), chosen.base(), chosen.map(), 0)
+                        ? new Offer(
+                                request.stream(),
+                                chosen.id(),
+                                chosen.scope().base(),
+                                chosen.scope().map(),
+                                0)
                         : new Offer(request.stream(), chosen.id(), ClockMap.EMPTY, ClockMap.EMPTY, nextChunk));
         pump();
     }
@@ -82,10 +100,10 @@ final class SnapshotSender implements Transfer {
         if (from == null || reading || finished || awaitsPeer()) {
             return;
         }
-        if (nextChunk < from.chunks()) {
+        if (nextChunk < from.chunks().count()) {
             if (source.snapshotSlots().admits(this)) {
                 reading = true;
-                from.read(nextChunk, bytes -> send(from, bytes));
+                from.chunks().read(nextChunk, chunk -> send(from, chunk));
             }
         } else if (from.isComplete()) {
             finished = true;
@@ -139,7 +157,9 @@ final class SnapshotSender implements Transfer {
 
     @Override
     public @Nullable Long etaSeconds() {
-        return snapshot != null && snapshot.isComplete() ? pace.etaSeconds(snapshot.chunks() - confirmedChunks) : null;
+        return snapshot != null && snapshot.isComplete()
+                ? pace.etaSeconds(snapshot.chunks().count() - confirmedChunks)
+                : null;
     }
 
     @Override
@@ -152,11 +172,27 @@ final class SnapshotSender implements Transfer {
         }
     }
 
-    private void send(Snapshot from, byte[] bytes) {
+    /** A transfer that is being resumed will need the log from its first snapshot's map, which is older than this one's. */
+    private long firstNeededAfter(Snapshot chosen) {
+        if (fromKey().length > 0) {
+            return leasedFrom;
+        }
+        long position = context.log().find(context.coverage(chosen.scope().map()));
+        // A compacted transfer may yet be given up, and the delta must then still be there.
+        return need.method() == CatchUpMethod.COMPACTED
+                ? Math.min(position, context.log().find(held()))
+                : position;
+    }
+
+    private void send(Snapshot from, SnapshotChunk chunk) {
         reading = false;
         if (!finished) {
-            window.sent(bytes.length, context.nowMillis(), nextChunk++);
-            peer.send(new Chunk(request.stream(), from.isComplete() ? from.chunks() : 0, bytes));
+            window.sent(chunk.bytes().length, context.nowMillis(), nextChunk++);
+            peer.send(new Chunk(
+                    request.stream(), from.isComplete() ? from.chunks().count() : 0, chunk.bytes()));
+            if (chunk.completeBefore() instanceof byte[] key && peer.canTake(KeyReached.class)) {
+                peer.send(new KeyReached(request.stream(), key));
+            }
             pump();
         }
     }

@@ -2,83 +2,147 @@ package tideline.sync.send;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Consumer;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Tag;
 import tideline.log.Disk;
 import tideline.record.DiskFullException;
+import tideline.store.PreparedSnapshot;
+import tideline.store.SnapshotCost;
 import tideline.store.SnapshotReader;
 import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
 
 /**
- * Finds each waiting peer a snapshot, making as few as it can and one at a time. A new one is trimmed by what all its
- * takers hold, and a peer shares one unless that would more than double what it is sent.
+ * Finds each waiting peer a snapshot: the one that it had begun, or else a prepared one, or else one made on demand. Of
+ * those it makes as few as it can, and one at a time. A new one is trimmed by what all its takers hold, and a peer
+ * shares one unless that would more than double what it is sent.
  */
 public final class Snapshots {
     /** Trains return in groups, and the first waits this long for the others. */
     private static final long GATHER_MILLIS = 300;
 
-    /** How long an unused snapshot waits for a cut receiver to resume it. */
+    /** How long an unused snapshot that was made on demand waits for a cut receiver to resume it. */
     private static final long KEEP_MILLIS = 30 * 60_000;
+
+    /** The same for one that goes on costing something: old files that it pins, or the work of making it. */
+    private static final long KEEP_COSTLY_MILLIS = 30_000;
 
     private static final int MOST_KEPT_IDLE = 2;
 
     private record Opened(SnapshotReader reader, Disk.File file) {}
 
-    private record Attempt(@Nullable Opened opened) {}
-
     private final Context context;
+    private final SnapshotChooser chooser;
     private final List<Snapshot> snapshots = new ArrayList<>();
+    private final List<SnapshotSender> choosing = new ArrayList<>();
     private final List<SnapshotSender> waiting = new ArrayList<>();
     private boolean starting;
+    private boolean diskIsFull;
 
     Snapshots(Context context) {
         this.context = context;
+        this.chooser = new SnapshotChooser(context);
         Disk disk = context.storage().disk();
         disk.list().stream()
-                .filter(name -> name.startsWith(Snapshot.FILE_PREFIX))
+                .filter(name -> name.startsWith(SpooledChunks.FILE_PREFIX))
                 .forEach(disk::delete);
     }
 
     /** Deletes the snapshots that are no longer worth their space. */
-    public void tick(boolean diskIsFull) {
+    public void tick(boolean isFull) {
+        diskIsFull = isFull;
         int idle = 0;
         for (Snapshot snapshot : List.copyOf(snapshots.reversed())) {
             if (diskIsFull || !snapshot.isUseful()) {
-                snapshot.abandon();
+                snapshot.chunks().abandon();
             }
-            if (snapshot.isIdleFor(0)
-                    && (++idle > MOST_KEPT_IDLE || !snapshot.isUseful() || snapshot.isIdleFor(KEEP_MILLIS))) {
+            if (!snapshot.isUnusedFor(0) || snapshot.chunks().isBusy()) {
+                continue;
+            }
+            boolean hasExpired = snapshot.isPrepared()
+                    ? snapshot.isUnusedFor(KEEP_COSTLY_MILLIS)
+                    : ++idle > MOST_KEPT_IDLE || snapshot.isUnusedFor(KEEP_MILLIS);
+            if (hasExpired || !snapshot.isUseful()) {
                 snapshots.remove(snapshot);
-                snapshot.delete();
+                snapshot.chunks().delete();
             }
         }
         match();
     }
 
+    /** If not, a peer that the log can serve is better off with that. */
+    boolean hasRoom() {
+        return !diskIsFull;
+    }
+
+    /** What a snapshot would cost for a peer that holds this; nothing if there is no room to make one. */
+    void estimate(Coverage held, Consumer<Optional<SnapshotCost>> then) {
+        ClockMap base = context.store().applied().meet(held);
+        context.loop().offload(Lane.BULK, () -> chooser.costFor(base), then);
+    }
+
     void await(SnapshotSender sender) {
-        waiting.add(sender);
-        match();
+        if (sender.takesPrepared() && begunBy(sender).isEmpty()) {
+            choosing.add(sender);
+            ClockMap base = context.store().applied().meet(sender.held());
+            context.loop()
+                    .offload(
+                            Lane.BULK,
+                            () -> Optional.ofNullable(chooser.openPrepared(base, sender.fromKey())),
+                            prepared -> onChosen(sender, base, prepared));
+        } else {
+            waiting.add(sender);
+            match();
+        }
     }
 
     void leave(SnapshotSender sender) {
+        choosing.remove(sender);
         waiting.remove(sender);
+    }
+
+    private void onChosen(SnapshotSender sender, ClockMap base, Optional<PreparedSnapshot> prepared) {
+        if (choosing.remove(sender)) {
+            waiting.add(sender);
+        }
+        prepared.ifPresent(found -> {
+            var scope = new Snapshot.Scope(base, found.map(), sender.fromKey());
+            add(context.host().random().nextLong(), scope, new PreparedChunks(context, found), List.of(sender));
+        });
+        match();
     }
 
     private void match() {
         for (SnapshotSender sender : List.copyOf(waiting)) {
-            snapshots.stream()
-                    .filter(snapshot -> snapshot.suits(sender.held()))
-                    .filter(snapshot -> sender.hasBegun(snapshot) || snapshot.isWorthSharing(sender.held()))
-                    .reduce((chosen, newer) -> sender.hasBegun(chosen) ? chosen : newer)
-                    .ifPresent(snapshot -> give(snapshot, sender));
+            begunBy(sender).or(() -> sharedWith(sender)).ifPresent(snapshot -> give(snapshot, sender));
+        }
+        for (Snapshot snapshot : snapshots) {
+            if (snapshot.isBeingMade()
+                    && !snapshot.isIrreplaceable()
+                    && snapshot.isUnusedFor(waiting.isEmpty() ? KEEP_COSTLY_MILLIS : 0)) {
+                snapshot.chunks().abandon();
+            }
         }
         if (!waiting.isEmpty() && !starting && snapshots.stream().noneMatch(Snapshot::isBeingMade)) {
             starting = true;
             context.loop().schedule(GATHER_MILLIS, this::start);
         }
+    }
+
+    private Optional<Snapshot> begunBy(SnapshotSender sender) {
+        return snapshots.stream()
+                .filter(snapshot -> sender.hasBegun(snapshot) && snapshot.suits(sender.held()))
+                .findFirst();
+    }
+
+    private Optional<Snapshot> sharedWith(SnapshotSender sender) {
+        return snapshots.reversed().stream()
+                .filter(snapshot -> sender.fromKey().length == 0 && snapshot.suits(sender.held()))
+                .filter(snapshot -> snapshot.isWorthSharing(sender.held()))
+                .findFirst();
     }
 
     private void give(Snapshot snapshot, SnapshotSender sender) {
@@ -94,33 +158,46 @@ public final class Snapshots {
         }
         List<SnapshotSender> takers = thoseLikeTheFirst();
         ClockMap base = sharedBase(takers);
+        byte[] fromKey = takers.getFirst().fromKey();
         long id = context.host().random().nextLong();
-        context.loop().offload(Lane.BULK, () -> open(id, base), attempt -> {
+        String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
+        context.loop().offload(Lane.BULK, () -> open(fileName, base, fromKey), opened -> {
             starting = false;
-            if (attempt.opened() instanceof Opened(var reader, var file)) {
-                Snapshot made = new Snapshot(context, id, base, reader, file);
-                snapshots.add(made);
-                // However large it has turned out, or they could wait for ever while one after another is made.
-                takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
+            if (opened.orElse(null) instanceof Opened(var reader, var file)) {
+                var scope = new Snapshot.Scope(base, reader.map(), fromKey);
+                add(id, scope, new SpooledChunks(context, reader, fileName, file), takers);
                 match();
             }
         });
     }
 
-    private Attempt open(long id, ClockMap base) {
+    private void add(long id, Snapshot.Scope scope, ChunkSource chunks, List<SnapshotSender> takers) {
+        Snapshot made = new Snapshot(context, id, scope, chunks);
+        snapshots.add(made);
+        // However large it has turned out, or they could wait for ever while one after another is made.
+        takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
+    }
+
+    private Optional<Opened> open(String fileName, ClockMap base, byte[] fromKey) {
         try {
-            Disk.File file = context.storage().disk().open(Snapshot.fileName(id));
-            return new Attempt(new Opened(context.store().readSnapshot(base), file));
+            Disk.File file = context.storage().disk().open(fileName);
+            return Optional.of(new Opened(context.store().readSnapshot(base, fromKey), file));
         } catch (DiskFullException _) {
-            return new Attempt(null);
+            return Optional.empty();
         }
     }
 
+    /** One that goes on from the middle of the keys is like no other. */
     private List<SnapshotSender> thoseLikeTheFirst() {
-        long first = waiting.getFirst().missingWrites();
-        return waiting.stream()
-                .filter(sender -> sender.missingWrites() * 4 <= first * 5 && first * 4 <= sender.missingWrites() * 5)
-                .toList();
+        SnapshotSender first = waiting.getFirst();
+        long writes = first.missingWrites();
+        return first.fromKey().length > 0
+                ? List.of(first)
+                : waiting.stream()
+                        .filter(sender -> sender.fromKey().length == 0)
+                        .filter(sender -> sender.missingWrites() * 4 <= writes * 5)
+                        .filter(sender -> writes * 4 <= sender.missingWrites() * 5)
+                        .toList();
     }
 
     private ClockMap sharedBase(List<SnapshotSender> takers) {

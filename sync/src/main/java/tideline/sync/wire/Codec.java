@@ -11,6 +11,7 @@ import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
+import tideline.store.SnapshotCost;
 import tideline.sync.Role;
 import tideline.sync.State;
 import tideline.sync.wire.Message.Ack;
@@ -20,13 +21,18 @@ import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.End;
+import tideline.sync.wire.Message.Estimate;
+import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
+import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
+import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.Stance;
@@ -140,6 +146,20 @@ public final class Codec {
                 out.oneByte('S').varLong(m.stream()).varLong(m.total());
                 payload = List.of(m.bytes());
             }
+            case Resume m ->
+                m.progress()
+                        .writeTo(sent.last, out.oneByte('a').varLong(m.stream()))
+                        .bool(m.compacted());
+            case PlanChosen m ->
+                out.oneByte('b').varLong(m.stream()).oneByte(m.plan().ordinal());
+            case KeyReached m -> out.oneByte('c').varLong(m.stream()).sized(m.key());
+            case EstimateWanted m ->
+                m.newest().writeChanges(sent.last, out.oneByte('d').varLong(m.stream()));
+            case Estimate m ->
+                out.oneByte('e')
+                        .varLong(m.stream())
+                        .varLong(m.cost().sizeBytes())
+                        .varLong(m.cost().makeMillis());
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
             case End m -> out.oneByte('E').varLong(m.stream());
         }
@@ -170,6 +190,11 @@ public final class Codec {
             case 'O' ->
                 new Offer(count(in), in.fixedLong(), readMap(received.last, in), readMap(received.last, in), count(in));
             case 'S' -> new Chunk(count(in), count(in), in.raw(in.remaining()));
+            case 'a' -> new Resume(count(in), Progress.readFrom(received.last, in), in.bool());
+            case 'b' -> new PlanChosen(count(in), readEnum(in, Plan.values()));
+            case 'c' -> new KeyReached(count(in), Progress.readKey(in));
+            case 'd' -> new EstimateWanted(count(in), readMap(received.last, in));
+            case 'e' -> new Estimate(count(in), new SnapshotCost(count(in), count(in)));
             case '.' -> new SnapshotSent(count(in));
             case 'E' -> new End(count(in));
             default -> throw new MalformedException("unknown kind of message");
@@ -192,7 +217,7 @@ public final class Codec {
         return received.remember(readMap(received.last, in));
     }
 
-    private static ClockMap readMap(ClockMap base, ByteReader in) {
+    static ClockMap readMap(ClockMap base, ByteReader in) {
         return bounded(ClockMap.readChanges(base, in));
     }
 

@@ -5,6 +5,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
+import tideline.store.SnapshotCost;
 import tideline.sync.Role;
 import tideline.sync.State;
 
@@ -78,6 +79,18 @@ public sealed interface Message {
     record Request(long stream, ClockMap newest, ClockMap yours, long snapshotId, long stagedChunks)
             implements ToSource {}
 
+    /**
+     * Goes just before the {@link Request} of the same number, if the requester has staged something or wants to.
+     *
+     * @param compacted whether it wants a snapshot even if the log covers its gap
+     */
+    @Since(3)
+    record Resume(long stream, Progress progress, boolean compacted) implements ToSource {}
+
+    /** Asks, in the middle of a delta, what the rest would cost if it were compacted. */
+    @Since(3)
+    record EstimateWanted(long stream, ClockMap newest) implements ToSource {}
+
     /** Parents before children, over as many messages as it takes. */
     record Ancestry(long stream, List<Clock> clocks, boolean last) implements ToSource {}
 
@@ -110,6 +123,17 @@ public sealed interface Message {
 
     /** @param total how many chunks there are, or 0 while the snapshot is still being made */
     record Chunk(long stream, long total, byte[] bytes) implements ToRequester {}
+
+    /** Follows a chunk with which the snapshot is complete for all keys below this one. */
+    @Since(3)
+    record KeyReached(long stream, byte[] key) implements ToRequester {}
+
+    /** Answers a {@link Resume}, just before the {@link Ruling}. */
+    @Since(3)
+    record PlanChosen(long stream, Plan plan) implements ToRequester {}
+
+    @Since(3)
+    record Estimate(long stream, SnapshotCost cost) implements ToRequester {}
 
     record SnapshotSent(long stream) implements ToRequester {}
 

@@ -1,11 +1,11 @@
-package tideline.sync.receive;
+package tideline.sync.staging;
 
 import tideline.sync.local.Context;
 
 /** Remembers that a snapshot did not fit on the disk, so that it is not fetched again and again in vain. */
 final class Shortfall {
-    /** Staged files are larger than the chunks that they come from, and the snapshot had not ended. */
-    private static final int ROOM_PER_BYTE_RECEIVED = 4;
+    /** Staged files lie beside the chunks that they come from and are larger, and the snapshot had not ended. */
+    private static final int ROOM_PER_BYTE_RECEIVED = 5;
 
     private static final int PAUSE_PER_MILLI_SPENT = 5;
     private static final long LONGEST_PAUSE_MILLIS = 30 * 60_000;

@@ -1,0 +1,65 @@
+package tideline.sync.send;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.log.Extent;
+import tideline.store.PreparedSnapshot;
+import tideline.store.SnapshotCost;
+import tideline.sync.local.Context;
+
+/**
+ * Chooses between a snapshot that was prepared ahead and one made on demand, by their estimated bytes. The first costs
+ * the source nothing, but has all that arrived since the oldest write that the peer lacks, which may be a lone
+ * straggler. Blocks.
+ */
+record SnapshotChooser(Context context) {
+    /** How much larger a prepared one may be, before a scan of the whole store is worth the saving. */
+    private static final double MOST_EXCESS = 1.5;
+
+    private static final byte[] FIRST_KEY = {};
+
+    private record Choice(boolean isPrepared, SnapshotCost cost) {}
+
+    /** Of whichever would be chosen; nothing if it would have to be spooled, and would not fit. */
+    Optional<SnapshotCost> costFor(ClockMap base) {
+        Choice choice = choose(base);
+        return Optional.of(choice.cost())
+                .filter(cost -> choice.isPrepared()
+                        || cost.sizeBytes() < context.storage().disk().usableBytes());
+    }
+
+    /** Null if one should be made on demand. */
+    @Nullable
+    PreparedSnapshot openPrepared(ClockMap base, byte[] fromKey) {
+        return costOfPrepared(base) != null && choose(base).isPrepared()
+                ? context.store().preparedSnapshot(base, fromKey)
+                : null;
+    }
+
+    private Choice choose(ClockMap base) {
+        SnapshotCost onDemand = context.store().estimateSnapshot(base);
+        SnapshotCost prepared = costOfPrepared(base);
+        return prepared != null && prepared.sizeBytes() <= MOST_EXCESS * onDemand.sizeBytes()
+                ? new Choice(true, prepared)
+                : new Choice(false, onDemand);
+    }
+
+    /** With the writes that have come since it was prepared, which follow it as a delta. */
+    private @Nullable SnapshotCost costOfPrepared(ClockMap base) {
+        try (PreparedSnapshot prepared = context.store().preparedSnapshot(base, FIRST_KEY)) {
+            Coverage held = context.coverage(base);
+            if (prepared == null
+                    || held.covers(prepared.map())
+                    || context.isBelowCutoff(context.coverage(prepared.map()))) {
+                return null;
+            }
+            held.add(prepared.map());
+            Extent log = context.log().extent();
+            double bytesPerWrite = (double) log.sizeBytes() / Math.max(1, log.end() - log.start());
+            long laterBytes = (long) (bytesPerWrite * held.countMissing(log.newest()));
+            return new SnapshotCost(prepared.sizeBytes() + laterBytes, 0);
+        }
+    }
+}

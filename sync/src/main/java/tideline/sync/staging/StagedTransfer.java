@@ -1,0 +1,174 @@
+package tideline.sync.staging;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.sync.local.Context;
+import tideline.sync.wire.Progress;
+
+/**
+ * The one transfer that a replica may have on its way in, which is often none. It can all be fetched again, so it counts
+ * as no copy of any write, and is thrown away whenever it is in doubt or in the way. On the loop.
+ */
+public final class StagedTransfer {
+    /** A train that is back in its tunnel for longer than this has more use for the space. */
+    private static final long KEEP_MILLIS = 12 * 60 * 60_000;
+
+    private final Context context;
+    private final SpoolPipeline pipeline;
+    private final Shortfall shortfall;
+    private TransferPosition position;
+    private boolean rewinding;
+    private @Nullable Failure failure;
+    private long startedMillis;
+    private long activeMillis;
+
+    /** Takes up whatever an earlier process had staged. */
+    public StagedTransfer(Context context) {
+        this.context = context;
+        pipeline = new SpoolPipeline(context, this::fail);
+        shortfall = new Shortfall(context);
+        position = new TransferPosition(context.lineage());
+        startedMillis = context.nowMillis();
+        activeMillis = startedMillis;
+        if (context.storage().disk().list().contains(Spool.FILE)) {
+            keepFirst(Long.MAX_VALUE);
+        } else {
+            // The store may still have files of a spool that is gone.
+            discard();
+        }
+    }
+
+    /** @param onWritten runs once the entry no longer takes memory, unless the transfer is thrown away first */
+    public void add(SpoolEntry entry, Runnable onWritten) {
+        activeMillis = context.nowMillis();
+        startedMillis = isEmpty() ? activeMillis : startedMillis;
+        failure = null;
+        position.advance(entry);
+        pipeline.add(entry, onWritten);
+    }
+
+    public void add(SpoolEntry entry) {
+        add(entry, () -> {});
+    }
+
+    /** Notes that the pass is complete below a key. At most once a chunk, since flow control does not count these. */
+    public void reach(byte[] key) {
+        if (position.hasChunksSinceKey()) {
+            add(new SpoolEntry.KeyReached(key));
+        }
+    }
+
+    public boolean isEmpty() {
+        return position.entries() == 0;
+    }
+
+    /** Whether {@link #progress} is up to date. The floor is known only once the store has been given everything. */
+    public boolean isSettled() {
+        return !rewinding && (!position.hasEndedAPass() || pipeline.isDrained());
+    }
+
+    /** What a source must know to go on with it. */
+    public Progress progress() {
+        return new Progress(
+                pipeline.floor(),
+                position.ceiling(),
+                position.nextKey(),
+                position.hasEndedAPass() && !position.isInPass(),
+                position.needsSmallPieces());
+    }
+
+    /** Of the snapshot that is unfinished, which its own source can resume by the number of a chunk; or 0. */
+    public long snapshotId() {
+        return position.snapshotId();
+    }
+
+    public long snapshotChunks() {
+        return position.snapshotChunks();
+    }
+
+    public boolean isCompacted() {
+        return position.isCompacted();
+    }
+
+    /** Changes whenever some of it is thrown away. */
+    public long generation() {
+        return pipeline.generation();
+    }
+
+    public long entries() {
+        return position.entries();
+    }
+
+    /** Why it was last thrown away, if that was for a failure and nothing has been added since. */
+    public @Nullable Failure failure() {
+        return failure;
+    }
+
+    /** Whether every key has been brought up to one map, so that no more need be fetched. */
+    public boolean hasReachedCeiling() {
+        if (isEmpty() || position.isInPass()) {
+            return false;
+        }
+        Coverage held = context.coverage(context.newest());
+        held.add(pipeline.floor());
+        return held.covers(position.ceiling());
+    }
+
+    public boolean isComplete() {
+        return isSettled() && hasReachedCeiling();
+    }
+
+    /** Whether the replica has come by all its writes in some other way. */
+    public boolean isOvertaken() {
+        return !isEmpty() && context.coverage(context.newest()).covers(position.ceiling());
+    }
+
+    public boolean isStale() {
+        return !isEmpty() && context.nowMillis() - activeMillis > KEEP_MILLIS;
+    }
+
+    /** Whether one did not fit on the disk of late, and another would not either. */
+    public boolean lacksRoom() {
+        return shortfall.persists();
+    }
+
+    /** The writes that installing it will add. */
+    public ClockMap map() {
+        return pipeline.floor();
+    }
+
+    /** Only if it is complete. If it fails, the transfer is thrown away and {@code then} does not run. */
+    public void install(Runnable then) {
+        pipeline.install(then);
+    }
+
+    /** For when the only source at hand lacks writes that the latest snapshot had, so that no tail could cover them. */
+    public void dropLastSnapshot() {
+        keepFirst(position.entriesBeforeLastSnapshot());
+    }
+
+    /** Another may be begun at once. */
+    public void discard() {
+        position = new TransferPosition(context.lineage());
+        rewinding = false;
+        pipeline.rewind(0, _ -> {});
+    }
+
+    private void keepFirst(long entries) {
+        position = new TransferPosition(context.lineage());
+        rewinding = true;
+        pipeline.rewind(entries, kept -> {
+            position = kept;
+            rewinding = false;
+        });
+    }
+
+    private void fail(Failure cause) {
+        if (cause == Failure.DISK_FULL) {
+            shortfall.note(position.sizeBytes(), context.nowMillis() - startedMillis);
+        }
+        failure = cause;
+        discard();
+    }
+}

@@ -1,0 +1,121 @@
+package tideline.sync.staging;
+
+import java.util.Arrays;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+
+/** Where a transfer stands, as far as can be told from its entries without decoding them. */
+final class TransferPosition {
+    private static final byte[] FIRST_KEY = {};
+
+    private final Lineage lineage;
+    private long entries;
+    private long entriesBeforeLastSnapshot;
+    private boolean compacted;
+    private ClockMap ceiling = ClockMap.EMPTY;
+
+    private boolean isInPass;
+    private boolean hasEndedAPass;
+    private byte[] nextKey = FIRST_KEY;
+    private long snapshotId;
+    private long snapshotChunks;
+
+    private long sizeBytes;
+    private long bytesSinceKey;
+    /** Of chunks that led to no key before their snapshot was cut off. */
+    private long wastedBytes;
+
+    TransferPosition(Lineage lineage) {
+        this.lineage = lineage;
+    }
+
+    void advance(SpoolEntry entry) {
+        switch (entry) {
+            case SpoolEntry.Start start -> start(start);
+            case SpoolEntry.Chunk(var bytes) -> {
+                snapshotChunks++;
+                sizeBytes += bytes.length;
+                bytesSinceKey += bytes.length;
+            }
+            case SpoolEntry.KeyReached(var key) -> {
+                nextKey = Arrays.compareUnsigned(key, nextKey) > 0 ? key : nextKey;
+                bytesSinceKey = 0;
+            }
+            case SpoolEntry.End() -> endPass();
+            case SpoolEntry.Writes(var blocks) ->
+                sizeBytes += blocks.stream().mapToLong(block -> block.length).sum();
+        }
+        entries++;
+    }
+
+    long entries() {
+        return entries;
+    }
+
+    long entriesBeforeLastSnapshot() {
+        return entriesBeforeLastSnapshot;
+    }
+
+    /** Whether it began although a log covered the gap. */
+    boolean isCompacted() {
+        return compacted;
+    }
+
+    ClockMap ceiling() {
+        return ceiling;
+    }
+
+    boolean isInPass() {
+        return isInPass;
+    }
+
+    boolean hasEndedAPass() {
+        return hasEndedAPass;
+    }
+
+    boolean hasChunksSinceKey() {
+        return bytesSinceKey > 0;
+    }
+
+    byte[] nextKey() {
+        return nextKey;
+    }
+
+    /** Of the snapshot that is unfinished, or 0. */
+    long snapshotId() {
+        return snapshotId;
+    }
+
+    long snapshotChunks() {
+        return snapshotChunks;
+    }
+
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Whether changes of source have come too often for the pieces that were sent, and have cost a fifth or more. */
+    boolean needsSmallPieces() {
+        return wastedBytes > 0 && 5 * (wastedBytes + bytesSinceKey) > sizeBytes;
+    }
+
+    private void start(SpoolEntry.Start start) {
+        compacted = entries == 0 ? start.compacted() : compacted;
+        entriesBeforeLastSnapshot = entries;
+        ceiling = ceiling.join(start.map(), lineage);
+        isInPass = true;
+        snapshotId = start.snapshotId();
+        snapshotChunks = 0;
+        wastedBytes += bytesSinceKey;
+        bytesSinceKey = 0;
+    }
+
+    private void endPass() {
+        isInPass = false;
+        hasEndedAPass = true;
+        nextKey = FIRST_KEY;
+        snapshotId = 0;
+        snapshotChunks = 0;
+        bytesSinceKey = 0;
+    }
+}
