@@ -120,6 +120,7 @@ final class Tiers implements AutoCloseable {
                     snapshot,
                     flushed,
                     (now, rows) -> now.afterInstall(rows, flushed, now.applied().join(label, lineage)));
+            database.noteInstall();
         });
     }
 

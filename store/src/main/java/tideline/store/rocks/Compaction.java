@@ -16,10 +16,10 @@ final class Compaction {
         static final Threshold BACKLOG = new Threshold(1_000, 4L << 30);
     }
 
-    private static final int MAX_UNMERGED_FILES = 3_000;
     private static final long POLL_NANOS = 50_000_000;
 
     private final RocksDB db;
+    private final UnmergedFiles unmerged = new UnmergedFiles();
     private Threshold threshold = Threshold.STEADY;
 
     Compaction(RocksDB db) {
@@ -51,10 +51,14 @@ final class Compaction {
         }
     }
 
+    void noteInstall() {
+        unmerged.noteInstall();
+    }
+
     /** Waits while it is at work and far behind, since each file that it has yet to merge costs memory. */
     void awaitRoom() {
         try {
-            while (Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")) > MAX_UNMERGED_FILES
+            while (unmerged.areTooMany(Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")))
                     && db.getLongProperty("rocksdb.num-running-compactions") > 0) {
                 LockSupport.parkNanos(POLL_NANOS);
             }

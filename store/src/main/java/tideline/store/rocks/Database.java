@@ -106,6 +106,11 @@ public final class Database implements AutoCloseable {
         compaction.awaitRoom();
     }
 
+    /** Says that the last ingest was a snapshot, whose files no flush is to wait for. For one thread at a time. */
+    public void noteInstall() {
+        compaction.noteInstall();
+    }
+
     /** Merges in the staged rows and replaces the label, durably and at one instant. For one thread at a time. */
     public void ingest(Staging staging, byte[] label) {
         try (Staging labelStaging = stage();
