@@ -13,4 +13,13 @@ public record Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> re
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves) {
         this(op, merge, key, fields, resolves, Precondition.NONE);
     }
+
+    /** Roughly, of its fields. */
+    public long heapBytes() {
+        long bytes = 0;
+        for (Field field : fields) {
+            bytes += field.heapBytes();
+        }
+        return bytes;
+    }
 }

@@ -12,12 +12,19 @@ import org.jspecify.annotations.Nullable;
  *     put, JSON's {@code null} is a value like any other.
  */
 public record Field(String name, byte @Nullable [] json) {
+    private static final int OVERHEAD_BYTES = 80;
+
     public static Field of(String name, String json) {
         return new Field(name, json.getBytes(UTF_8));
     }
 
     public static Field removal(String name) {
         return new Field(name, null);
+    }
+
+    /** Roughly. */
+    public int heapBytes() {
+        return OVERHEAD_BYTES + name.length() + (json == null ? 0 : json.length);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package tideline.store;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +54,12 @@ final class BackgroundTask implements AutoCloseable {
                     TimeUnit.SECONDS.sleep(FULL_DISK_SECONDS);
                 }
             }
-        } catch (RuntimeException e) {
+        } catch (StoreDamagedException e) {
             failure = e;
+        } catch (RuntimeException e) {
+            // Whatever the cause, to a caller it is the store that has failed, and not its own call.
+            failure = new UncheckedIOException(
+                    new IOException(Thread.currentThread().getName() + " has stopped", e));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -25,6 +25,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.block.FittedWrites;
 
 /** A real store with as little around it as will drive it: a clock, and a list for a log. */
 final class TestReplica implements AutoCloseable {
@@ -95,7 +96,8 @@ final class TestReplica implements AutoCloseable {
     }
 
     List<Write> write(List<Edit> edits, long wallMillis) {
-        List<Write> writes = store.prepare(edits, name, next, wallMillis);
+        List<Write> writes =
+                FittedWrites.of(store.prepare(edits, name, next, wallMillis)).writes();
         if (next.tick() == 1) {
             lineage.add(new Clock(
                     next.clock(), name, store.applied().writtenBy(name, lineage).heads()));

@@ -13,4 +13,7 @@ public sealed interface WriteOutcome {
 
     /** Nothing was saved, because the precondition of the edit at this index does not hold. */
     record PreconditionFailed(int index) implements WriteOutcome {}
+
+    /** Nothing was saved, because making writes of these edits threw. The replica is as sound as before. */
+    record Failed(RuntimeException cause) implements WriteOutcome {}
 }

@@ -67,6 +67,7 @@ final class Clients {
                         case WriteOutcome.Saved(List<Tag> tags) -> onSaved(machine, edits, tags);
                         case WriteOutcome.DiskFull() -> onRefused(machine, edits, sentAtMillis);
                         case WriteOutcome.PreconditionFailed _ -> throw new IllegalStateException("none was given");
+                        case WriteOutcome.Failed(var cause) -> throw cause;
                     }
                 }));
     }

@@ -2,18 +2,22 @@ package tideline.lab.sim;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.record.Merge.KEEP;
 import static tideline.record.Merge.LATEST;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Op;
 import tideline.sync.State;
+import tideline.sync.WriteOutcome;
 
 /** What grew without bound for others. */
 class BoundsTest extends Script {
@@ -54,6 +58,29 @@ class BoundsTest extends Script {
         }
 
         assertEquals(readBefore, depot.disk().bytesRead());
+    }
+
+    @RepeatedTest(1)
+    void aRequestThatCannotBeMadeIntoWritesFailsAloneAndSavesNothing() {
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+        save(depot, 1);
+        List<Edit> faulty = List.of(
+                new Edit(Op.PUT, KEEP, new Key("notes", "sound"), List.of(Field.of("a", "1")), List.of()),
+                new Edit(Op.PUT, KEEP, new Key("notes", "unsound"), List.of(Field.of("a", "{")), List.of()));
+        List<WriteOutcome> outcomes = new ArrayList<>();
+
+        // The first starts a commit, so the other three share the next.
+        fleet.clients().write(depot, 1);
+        fleet.clients().write(depot, 2);
+        depot.process().loop().run(() -> depot.replica().write(faulty, outcomes::add));
+        fleet.clients().write(depot, 3);
+        fleet.runFor(ofSeconds(1));
+        finish();
+
+        assertTrue(outcomes.size() == 1 && outcomes.getFirst() instanceof WriteOutcome.Failed);
+        assertEquals(7, fleet.clients().saved().size());
+        assertNull(read(depot, "sound"));
     }
 
     /** Ceph 53729: a side structure that nothing trimmed. */

@@ -31,7 +31,6 @@ final class Reads {
     private static final int MAX_EXAMINED_FOR_CONFLICTS = 1_000_000;
 
     private static final int SMALL_RECORD_BYTES = 32 * 1024;
-    private static final int FIELD_OVERHEAD_BYTES = 80;
 
     /** U+10FFFF is the last character in byte order, so no legal id comes after this. */
     private static final String AFTER_EVERY_ID =
@@ -205,16 +204,12 @@ final class Reads {
     private static boolean isSmall(Merged record) {
         long bytes = 0;
         for (Field field : record.body()) {
-            bytes += sizeBytes(field);
+            bytes += field.heapBytes();
         }
         for (Merged.Conflict conflict : record.conflicts()) {
-            bytes += sizeBytes(conflict.field());
+            bytes += conflict.field().heapBytes();
         }
         return bytes <= SMALL_RECORD_BYTES;
-    }
-
-    private static int sizeBytes(Field field) {
-        return FIELD_OVERHEAD_BYTES + field.name().length() + (field.json() == null ? 0 : field.json().length);
     }
 
     private long writeExport(View view, OutputStream out) throws IOException {

@@ -12,6 +12,7 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.record.merge.TooMuchToReplaceException;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.sync.WriteOutcome;
@@ -77,6 +78,12 @@ final class Writes {
             case WriteOutcome.DiskFull() ->
                 throw new Problem(507, "The disk is full, and nothing was saved. Free some space, and send it again.");
             case WriteOutcome.PreconditionFailed(int index) -> throw preconditionFailed(edits.get(index));
+            case WriteOutcome.Failed(TooMuchToReplaceException _) ->
+                throw new Problem(
+                        413,
+                        "Nothing was saved, because this replaces millions of other writers' values, and must list"
+                                + " them. Send fewer records or fields at a time, or use merge=latest.");
+            case WriteOutcome.Failed(var cause) -> throw new IllegalStateException("nothing was saved", cause);
         };
     }
 

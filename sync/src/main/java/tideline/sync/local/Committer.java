@@ -18,6 +18,7 @@ import tideline.sync.host.Lane;
  */
 public final class Committer {
     private static final int MAX_EDITS = 10_000;
+    private static final long MAX_LOCAL_BYTES = 8 << 20;
     private static final long MAX_REMOTE_BYTES = 1 << 20;
     private static final long RETRY_MILLIS = 500;
 
@@ -29,6 +30,8 @@ public final class Committer {
 
     private record NoRoom(long roomBytes) implements Attempt {}
 
+    private record Faulted(RuntimeException cause) implements Attempt {}
+
     private final Context context;
     private final Scribe scribe;
     private final Applier applier;
@@ -36,6 +39,10 @@ public final class Committer {
     private final Deque<Request> requests = new ArrayDeque<>();
     private final Deque<Delivery> deliveries = new ArrayDeque<>();
     private List<Delivery> logging = List.of();
+
+    /** How many of the first requests were in a group that failed, and are now tried one at a time. */
+    private int suspects;
+
     private boolean committing;
     private boolean tookBacklog;
     private boolean deliveriesHeld;
@@ -130,6 +137,7 @@ public final class Committer {
             switch (attempt) {
                 case Committed(var commit) -> announce(group, slice, commit);
                 case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
+                case Faulted(var cause) -> isolate(group, slice, cause);
             }
             context.changed();
             commitNext();
@@ -142,6 +150,8 @@ public final class Committer {
             commit = scribe.commit(edits, slice, wallMillis);
         } catch (DiskFullException _) {
             return new NoRoom(context.storage().disk().usableBytes());
+        } catch (Scribe.RequestFault fault) {
+            return new Faulted(fault.reason);
         }
         if (!commit.writes().isEmpty()) {
             context.store().applyLocal(commit.writes(), commit.spans());
@@ -179,11 +189,26 @@ public final class Committer {
         if (slice.isEmpty()) {
             group.forEach(request -> request.done().accept(new WriteOutcome.DiskFull()));
         } else {
-            group.reversed().forEach(requests::addFirst);
-            slice.reversed().forEach(deliveries::addFirst);
-            dropOrphans();
+            putBack(group, slice);
             retryDeliveriesMillis = context.nowMillis() + RETRY_MILLIS;
         }
+    }
+
+    /** Nothing was logged, so everything but the request at fault can simply be tried again. */
+    private void isolate(List<Request> group, List<Delivery> slice, RuntimeException cause) {
+        if (group.size() == 1) {
+            putBack(List.of(), slice);
+            group.getFirst().done().accept(new WriteOutcome.Failed(cause));
+        } else {
+            putBack(group, slice);
+            suspects = group.size();
+        }
+    }
+
+    private void putBack(List<Request> group, List<Delivery> slice) {
+        group.reversed().forEach(requests::addFirst);
+        slice.reversed().forEach(deliveries::addFirst);
+        dropOrphans();
     }
 
     private void setDiskFull(boolean full) {
@@ -194,10 +219,17 @@ public final class Committer {
     }
 
     private List<Request> takeRequests() {
+        if (suspects > 0) {
+            suspects--;
+            return List.of(requests.remove());
+        }
         List<Request> group = new ArrayList<>();
-        for (int edits = 0; edits < MAX_EDITS && !requests.isEmpty(); ) {
+        for (long edits = 0, bytes = 0; edits < MAX_EDITS && bytes < MAX_LOCAL_BYTES && !requests.isEmpty(); ) {
             group.add(requests.remove());
-            edits += group.getLast().edits().size();
+            for (Edit edit : group.getLast().edits()) {
+                edits++;
+                bytes += edit.heapBytes();
+            }
         }
         return group;
     }

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.EntityTag;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
-import tideline.record.Write;
 import tideline.store.View;
 import tideline.sync.WriteOutcome;
 
@@ -49,15 +49,14 @@ final class Preconditions {
         return admitted;
     }
 
-    /** The answer to each request, given the writes that were made of the admitted edits. */
-    List<WriteOutcome> outcomes(List<Write> writes) {
+    /** The answer to each request, given the tags of the admitted edits. */
+    List<WriteOutcome> outcomes(List<Tag> tags) {
         List<WriteOutcome> outcomes = new ArrayList<>();
         int from = 0;
         for (int i = 0; i < requests.size(); i++) {
             if (failures.get(i) == ALL_HOLD) {
                 int to = from + requests.get(i).size();
-                outcomes.add(new WriteOutcome.Saved(
-                        writes.subList(from, to).stream().map(Write::tag).toList()));
+                outcomes.add(new WriteOutcome.Saved(tags.subList(from, to)));
                 from = to;
             } else {
                 outcomes.add(new WriteOutcome.PreconditionFailed(failures.get(i)));

@@ -1,5 +1,6 @@
 package tideline.sync.local;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.Clock;
@@ -13,6 +14,8 @@ import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.block.FittedWrites;
+import tideline.store.StoreDamagedException;
 import tideline.sync.WriteOutcome;
 
 /**
@@ -22,6 +25,16 @@ import tideline.sync.WriteOutcome;
 final class Scribe {
     /** What was logged. The local writes are not yet applied. */
     record Commit(List<Write> writes, List<Spans> spans, List<WriteOutcome> answers, List<Delivery.Outcome> outcomes) {}
+
+    /** One of the requests could not be made into writes. */
+    static final class RequestFault extends Exception {
+        final RuntimeException reason;
+
+        RequestFault(RuntimeException reason) {
+            super(reason);
+            this.reason = reason;
+        }
+    }
 
     private final Context context;
 
@@ -37,11 +50,23 @@ final class Scribe {
         this.logged = context.coverage(context.newest());
     }
 
-    /** @throws DiskFullException if nothing was logged */
-    Commit commit(List<List<Edit>> requests, List<Delivery> deliveries, long wallMillis) {
+    /**
+     * @throws DiskFullException if nothing was logged
+     * @throws RequestFault likewise
+     */
+    Commit commit(List<List<Edit>> requests, List<Delivery> deliveries, long wallMillis) throws RequestFault {
         var preconditions = new Preconditions(requests);
-        List<Write> writes = requests.isEmpty() ? List.of() : prepare(preconditions, wallMillis);
-        List<Block> blocks = new ArrayList<>(writes.isEmpty() ? List.of() : Blocks.encode(writes, context.lineage()));
+        FittedWrites fitted;
+        List<Block> blocks;
+        try {
+            fitted = FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, wallMillis));
+            blocks = new ArrayList<>(Blocks.encode(fitted.writes(), context.lineage()));
+        } catch (DiskFullException | StoreDamagedException | UncheckedIOException notTheRequests) {
+            throw notTheRequests;
+        } catch (RuntimeException e) {
+            throw new RequestFault(e);
+        }
+        List<Write> writes = fitted.writes();
         List<Spans> spans = blocks.stream().map(Block::spans).toList();
         spans.forEach(logged::add);
 
@@ -69,7 +94,7 @@ final class Scribe {
             throw e;
         }
         lastTick += writes.size();
-        return new Commit(writes, spans, preconditions.outcomes(writes), outcomes);
+        return new Commit(writes, spans, preconditions.outcomes(fitted.tags()), outcomes);
     }
 
     void raise(ClockMap installed) {

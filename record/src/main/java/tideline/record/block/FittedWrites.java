@@ -1,0 +1,73 @@
+package tideline.record.block;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.Stamps;
+import tideline.clock.Tag;
+import tideline.record.Replaced;
+import tideline.record.Write;
+
+/**
+ * A commit's writes, of which each fits a block. A small edit may replace more than a block can list: a put over half
+ * a million fields, say, whose writer also has a conflicting value that must stay. Such an edit is written several
+ * times, each with a share of the list. Every copy replaces the one before, so together they do what it would have.
+ *
+ * @param tags for each of the writes given, that of its last copy
+ */
+public record FittedWrites(List<Write> writes, List<Tag> tags) {
+    /** A name counts for this much more than in a block, so that a share stays well below {@link Names#MAX_LISTED}. */
+    private static final int MORE_NAME_BYTES = 24;
+
+    /** A name is counted in characters, each of which may take three bytes. */
+    private static final int SHARE_BYTES = Block.MAX_BYTES / 4;
+
+    /** @param given have one clock and consecutive ticks. Those after a repeated one get later ticks and stamps. */
+    public static FittedWrites of(List<Write> given) {
+        List<Write> writes = new ArrayList<>(given.size());
+        List<Tag> tags = new ArrayList<>(given.size());
+        for (Write write : given) {
+            List<Replaced> replaces = writes.size() == tags.size()
+                    ? write.replaces()
+                    : renumbered(write.replaces(), given.getFirst().tag(), tags);
+            for (List<Replaced> share : sharesOf(replaces)) {
+                Tag tag = new Tag(write.tag().clock(), given.getFirst().tag().tick() + writes.size());
+                long stamp = writes.isEmpty()
+                        ? write.stamp()
+                        : Math.max(write.stamp(), Stamps.next(writes.getLast().stamp(), 0));
+                writes.add(new Write(tag, stamp, write.op(), write.merge(), write.key(), write.fields(), share));
+            }
+            tags.add(writes.getLast().tag());
+        }
+        return new FittedWrites(writes, tags);
+    }
+
+    private static List<Replaced> renumbered(List<Replaced> replaces, Tag first, List<Tag> tags) {
+        return replaces.stream()
+                .map(entry -> entry.tag().clock() == first.clock()
+                                && entry.tag().tick() >= first.tick()
+                        ? new Replaced(
+                                tags.get((int) (entry.tag().tick() - first.tick())), entry.fields(), entry.presence())
+                        : entry)
+                .toList();
+    }
+
+    /** An entry is never cut. It names the fields of one write, so it is no longer than one body. */
+    private static List<List<Replaced>> sharesOf(List<Replaced> replaces) {
+        List<List<Replaced>> shares = new ArrayList<>(1);
+        int from = 0;
+        long bytes = 0;
+        for (int i = 0; i < replaces.size(); i++) {
+            Replaced entry = replaces.get(i);
+            long entryBytes = Replacements.rawBytes(entry)
+                    + (long) MORE_NAME_BYTES * entry.fields().size();
+            if (bytes + entryBytes > SHARE_BYTES && i > from) {
+                shares.add(replaces.subList(from, i));
+                from = i;
+                bytes = 0;
+            }
+            bytes += entryBytes;
+        }
+        shares.add(from == 0 ? replaces : replaces.subList(from, replaces.size()));
+        return shares;
+    }
+}
