@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} falls further behind although it is linked: its link is too slow."
 
+      - alert: TidelineBbrMissing
+        expr: tideline_bbr_missing == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "What {{ $labels.instance }} sends over a lossy link will crawl. Run deploy/allow-bbr on its host."
+
       - alert: TidelineTrainFallingOffTheLog
         expr: >-
           max by (peer) (tideline_absent_seconds_until_snapshot) > 0 < 1800

@@ -178,6 +178,7 @@ public final class Server implements AutoCloseable {
         loop.execute(replica::start);
         loop.execute(this::watchFiles);
         loop.execute(this::tidyUntilDone);
+        loop.execute(this::watchHost);
         if (peerPort != null) {
             peerPort.config().setAutoRead(true);
         }
@@ -196,6 +197,11 @@ public final class Server implements AutoCloseable {
             }
             loop.schedule(1_000, this::watchFiles);
         });
+    }
+
+    private void watchHost() {
+        loop.offload(Lane.LIVE, network::reviewCongestionControl);
+        loop.schedule(10_000, this::watchHost);
     }
 
     private void tidyUntilDone() {
@@ -221,7 +227,8 @@ public final class Server implements AutoCloseable {
     }
 
     private Metrics.Vitals vitals() {
-        return new Metrics.Vitals(http.connectionCount(), network.refusals(), guard.certificateExpiry());
+        return new Metrics.Vitals(
+                http.connectionCount(), network.refusals(), network.warning(), guard.certificateExpiry());
     }
 
     private interface Binder {

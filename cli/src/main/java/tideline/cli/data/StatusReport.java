@@ -63,6 +63,9 @@ final class StatusReport {
         if (status.path("depot_cut_off").asBoolean()) {
             warnings.add(line("WARNING", "the depot is itself cut off from the other depots"));
         }
+        if (status.path("network_warning").isTextual()) {
+            warnings.add(line("WARNING", text(status, "network_warning")));
+        }
         long aheadMillis = number(status, "stamps_ahead_millis");
         if (aheadMillis > CLOCK_TOLERANCE_MILLIS) {
             warnings.add(line("WARNING", "some replica's clock is " + Text.duration(aheadMillis / 1000) + " ahead"));

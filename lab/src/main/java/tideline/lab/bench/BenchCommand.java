@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             RestartsBench.class,
             SnapshotBench.class,
             SteadyBench.class,
+            RemoteTrainBench.class,
             LocalWritesBench.class,
             ResidueBench.class,
             BlocksBench.class,

@@ -19,6 +19,8 @@ import tideline.record.Write;
  * them, and takes the depot's stream. All other writes come over one more link, as they would from another depot.
  */
 final class FleetFeed implements AutoCloseable {
+    static final String NAME = "rest-of-fleet";
+
     /** As often as a replica sends on a live stream, at most. */
     private static final int BLOCKS_PER_SECOND = 25;
 
@@ -41,7 +43,7 @@ final class FleetFeed implements AutoCloseable {
             trains.put(History.writerName(i), train);
             beat();
         }
-        this.restOfFleet = new Uploader(site, past, depot, "rest-of-fleet");
+        this.restOfFleet = new Uploader(site, past, depot, NAME);
         this.paced = new Paced(BLOCKS_PER_SECOND, () -> {
             sendNext();
             return () -> {};

@@ -1,6 +1,7 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -41,7 +42,9 @@ final class Site implements AutoCloseable {
         this.profile = options.profile == null
                 ? null
                 : Files.createDirectories(options.profile).toAbsolutePath();
-        this.authority = Authority.create(root.resolve("certs"), "bench");
+        this.authority = options.authority == null
+                ? Authority.create(root.resolve("certs"), "bench")
+                : Authority.open(options.authority);
         this.expected = new Expected(workload);
     }
 
@@ -103,6 +106,11 @@ final class Site implements AutoCloseable {
     /** As {@link #depot}, but confined to so many cores. Each further one has the next so many, if there are enough. */
     ReplicaProcess depotOn(int cores, String name, String... flags) throws IOException {
         return add(spec(name, Role.DEPOT).withFlags(flags).withCores(Cores.ofDepot(replicas.size(), cores)));
+    }
+
+    /** As {@link #depot}, but listening for links at this address. */
+    ReplicaProcess depotAt(InetSocketAddress link, String name) throws IOException {
+        return add(spec(name, Role.DEPOT).listeningAt(link));
     }
 
     /** The next train by number. It is not yet started, and its link is cut. */

@@ -57,6 +57,10 @@ public record ReplicaSpec(
                 peers.stream().flatMap(peer -> Stream.of("--peer", text(peer))).toArray(String[]::new));
     }
 
+    public ReplicaSpec listeningAt(InetSocketAddress address) {
+        return new ReplicaSpec(name, role, data, http, address, flags, javaOptions, launcher);
+    }
+
     public ReplicaSpec withFlags(String... more) {
         return new ReplicaSpec(name, role, data, http, link, join(flags, List.of(more)), javaOptions, launcher);
     }

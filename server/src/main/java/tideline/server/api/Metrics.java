@@ -19,6 +19,7 @@ public final class Metrics {
     public record Vitals(
             int httpConnections,
             long refusedLinks,
+            @Nullable String networkWarning,
             @Nullable Instant certificateExpiry) {}
 
     private final Supplier<Vitals> vitals;
@@ -27,6 +28,10 @@ public final class Metrics {
 
     public Metrics(Supplier<Vitals> vitals) {
         this.vitals = vitals;
+    }
+
+    Vitals vitals() {
+        return vitals.get();
     }
 
     Latencies latencies() {
@@ -134,6 +139,7 @@ public final class Metrics {
         answers.forEach((code, count) -> out.sample("http_responses_total", "code", code.toString(), count.sum()));
         out.gauge("http_connections", "Clients' open connections.", now.httpConnections());
         out.counter("refused_links_total", "Links that failed before their first frame.", now.refusedLinks());
+        out.gauge("bbr_missing", "1 if this host keeps BBR from its links.", now.networkWarning() == null ? 0 : 1);
         if (now.certificateExpiry() instanceof Instant expiry) {
             out.gauge("certificate_expiry_seconds", "When this replica's certificate ends.", expiry.getEpochSecond());
         }

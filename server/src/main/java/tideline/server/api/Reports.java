@@ -15,7 +15,12 @@ import tideline.sync.Status;
 record Reports(Node node, Metrics metrics) {
     Response status() throws IOException {
         Status status = node.status();
-        return Api.stamp(JsonOutput.object(200, json -> JsonOutput.writeMembers(json, status)), status.state());
+        Metrics.Vitals vitals = metrics.vitals();
+        Response answer = JsonOutput.object(200, json -> {
+            JsonOutput.writeMembers(json, status);
+            json.writeStringField("network_warning", vitals.networkWarning());
+        });
+        return Api.stamp(answer, status.state());
     }
 
     /** Healthy means able to save a write. A train in a tunnel is healthy, and restarting it would mend nothing. */

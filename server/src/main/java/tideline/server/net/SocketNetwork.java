@@ -35,7 +35,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final Executor loop;
     private final @Nullable Supplier<Credentials> credentials;
     private final boolean loopbackOnly;
-    private final Sockets sockets = Sockets.forLinks();
+    private final CongestionControl congestionControl = CongestionControl.bbr();
+    private final Sockets sockets = Sockets.forLinks(congestionControl);
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
     private final Map<Channel, Receiver> links = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
@@ -78,6 +79,18 @@ public final class SocketNetwork implements Network, AutoCloseable {
         links.forEach((channel, receiver) -> channel.eventLoop().execute(receiver::failIfRevoked));
     }
 
+    /** Looks at what the host allows. Links that are open get BBR as soon as it does. May block. */
+    public void reviewCongestionControl() {
+        if (!loopbackOnly && congestionControl.review()) {
+            links.keySet().forEach(channel -> channel.eventLoop().execute(() -> congestionControl.applyTo(channel)));
+        }
+    }
+
+    /** See {@link CongestionControl#warning}. Links over loopback lose nothing, and have nothing to be warned of. */
+    public @Nullable String warning() {
+        return congestionControl.warning();
+    }
+
     /** How many links have failed before their first frame. */
     public synchronized long refusals() {
         return refusals;
@@ -104,7 +117,6 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
     private void setUp(
             Channel channel, SocketConnection connection, Function<Credentials, SslContext> side, Runnable onAdmitted) {
-        sockets.keepKernelQueueShort(channel);
         if (credentials != null) {
             channel.pipeline().addLast(side.apply(credentials.get()).newHandler(channel.alloc()));
         }

@@ -31,19 +31,24 @@ public final class Sockets implements AutoCloseable {
 
     private final boolean epoll;
     private final EventLoopGroup threads;
+    private final Consumer<Channel> tuning;
 
-    /** By epoll where there is one, since only that can keep the kernel's queue short. */
-    static Sockets forLinks() {
-        return new Sockets(
-                "links", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), Epoll.isAvailable());
+    /** By epoll where there is one, since only that can keep the kernel's queue short and choose congestion control. */
+    static Sockets forLinks(CongestionControl congestionControl) {
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+        return new Sockets("links", threadCount, Epoll.isAvailable(), channel -> {
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+            congestionControl.applyTo(channel);
+        });
     }
 
     /** Never by Netty's epoll, which loses track of a socket that is half closed while reading is paused. */
     public static Sockets forClients() {
-        return new Sockets("http", 2, false);
+        return new Sockets("http", 2, false, _ -> {});
     }
 
-    private Sockets(String name, int threadCount, boolean epoll) {
+    private Sockets(String name, int threadCount, boolean epoll, Consumer<Channel> tuning) {
+        this.tuning = tuning;
         this.epoll = epoll;
         threads = new MultiThreadIoEventLoopGroup(
                 threadCount, ThreadedLoop.named(name), epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
@@ -75,22 +80,17 @@ public final class Sockets implements AutoCloseable {
                 .connect(address);
     }
 
-    void keepKernelQueueShort(Channel channel) {
-        if (epoll) {
-            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
-        }
-    }
-
     /** Closes every socket. */
     @Override
     public void close() {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
 
-    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    private ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                tuning.accept(channel);
                 setUp.accept(channel);
             }
         };

@@ -72,6 +72,7 @@ function warnings(status) {
   return [
     status.disk_full && "The disk is full: writes are refused until there is room.",
     status.depot_cut_off && "The depot is itself cut off from the other depots.",
+    status.network_warning && `Its ${status.network_warning}.`,
     status.stamps_ahead_millis > CLOCK_TOLERANCE_MILLIS &&
       `Some replica's clock is ${duration(status.stamps_ahead_millis / 1000)} ahead of this one's.`,
   ].filter(Boolean);

@@ -41,7 +41,11 @@ public final class Window<T> {
     }
 
     boolean hasRoom() {
-        return open && unconfirmedBytes < limitBytes;
+        // One message may fill the window. If it counted, the link would stand idle while it was being confirmed.
+        long behindOldest = unconfirmed.isEmpty()
+                ? 0
+                : unconfirmedBytes - unconfirmed.element().bytes();
+        return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES;
     }
 
     long sentBytes() {
