@@ -33,7 +33,7 @@ final class RemoteTrainBench extends Benchmark {
         }
         ReplicaProcess depot = site.depotAt(new InetSocketAddress(port), Past.DEPOT);
         site.startAll();
-        try (var _ = new FleetFeed(site, past, depot)) {
+        try (var _ = new FleetFeed(site, past, depot, 0)) {
             Progress.say("the depot is listening");
             timeStates(depot, report);
         }
