@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Stack;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IParameterPreprocessor;
 import picocli.CommandLine.Model.ArgSpec;
@@ -22,6 +23,9 @@ import picocli.CommandLine.ParameterException;
  */
 final class Fallbacks implements IParameterPreprocessor {
     private static final String CONFIG = "--config";
+
+    /** Only at the start of a word, so that a path may have a # in it. */
+    private static final Pattern COMMENT = Pattern.compile("(^|\\s)#.*");
 
     @Override
     @SuppressWarnings("JdkObsolete") // The Stack is picocli's.
@@ -51,10 +55,11 @@ final class Fallbacks implements IParameterPreprocessor {
         Map<String, String> values = new HashMap<>();
         try {
             for (String line : Files.readAllLines(file)) {
-                if (line.isBlank() || line.strip().startsWith("#")) {
+                String setting = COMMENT.matcher(line).replaceFirst("").strip();
+                if (setting.isEmpty()) {
                     continue;
                 }
-                String[] entry = line.strip().split("\\s*=\\s*", 2);
+                String[] entry = setting.split("\\s*=\\s*", 2);
                 OptionSpec option = command.findOption("--" + entry[0]);
                 if (entry.length < 2 || option == null) {
                     throw new IOException("'" + line + "' is not 'flag = value' for any flag");

@@ -25,7 +25,8 @@ class FallbacksTest {
         Path file = Files.writeString(dir.resolve("conf"), """
                 # a train
                 name = from-file
-                role = train
+                role = train   # for now
+                data = /mnt/disk#2
                 log-retention = 1h
                 peer = a:1
                 peer = b:2
@@ -36,7 +37,14 @@ class FallbacksTest {
         List<String> added =
                 Fallbacks.missingArguments(List.of("--name", "from-flag", "--config=" + file), serve, environment);
 
-        assertEquals(List.of("--role=train", "--peer=a:1,b:2", "--log-retention=2h", "--insecure=true"), added);
+        assertEquals(
+                List.of(
+                        "--role=train",
+                        "--data=/mnt/disk#2",
+                        "--peer=a:1,b:2",
+                        "--log-retention=2h",
+                        "--insecure=true"),
+                added);
     }
 
     @Test

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,6 +31,20 @@ public final class Trees {
             bytes += sizeBytes(child);
         }
         return bytes;
+    }
+
+    /** Gives all that is in a folder to the folder's own user and group. */
+    public static void giveToOwnerOf(Path folder) throws IOException {
+        PosixFileAttributes wanted = Files.readAttributes(folder, PosixFileAttributes.class);
+        try (Stream<Path> all = Files.walk(folder)) {
+            for (Path path : all.toList()) {
+                var file = Files.getFileAttributeView(path, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+                if (!file.getOwner().equals(wanted.owner())) {
+                    file.setOwner(wanted.owner());
+                    file.setGroup(wanted.group());
+                }
+            }
+        }
     }
 
     public static void delete(Path path) throws IOException {

@@ -34,6 +34,10 @@ public final class Restore {
                 folder.erase();
                 throw failure;
             }
+            // Root often restores into a folder that belongs to the service's user.
+            if (System.getProperty("user.name").equals("root")) {
+                Trees.giveToOwnerOf(path.toRealPath());
+            }
         } catch (MalformedException damage) {
             throw new IOException("the backup is damaged: " + damage.getMessage(), damage);
         }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,13 +49,33 @@ class OldFoldersTest {
 
     @Test
     void aBackupIsRestored() throws Exception {
-        try (var in = Files.newInputStream(release.root().resolve("backup"))) {
-            Restore.run(new BackupReader(in, _ -> {}), release.root().resolve("restored/depot-1"), "depot-1");
-        }
+        restoreInto(release.root().resolve("restored/depot-1"));
         try (var depot = release.serve("restored/depot-1")) {
             assertEquals(
                     release.text("snapshot/after.export"),
                     depot.get("/v1/export").text());
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root")
+    void whatRootRestoresBelongsToTheOwnerOfTheFolder() throws Exception {
+        Path data = Files.createDirectory(release.root().resolve("restored"));
+        var service = data.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
+        Files.setOwner(data, service);
+
+        restoreInto(data);
+
+        try (var all = Files.walk(data)) {
+            for (Path path : all.toList()) {
+                assertEquals(service, Files.getOwner(path), path.toString());
+            }
+        }
+    }
+
+    private void restoreInto(Path data) throws Exception {
+        try (var in = Files.newInputStream(release.root().resolve("backup"))) {
+            Restore.run(new BackupReader(in, _ -> {}), data, "depot-1");
         }
     }
 }
