@@ -2,6 +2,7 @@
 import json
 import re
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
@@ -32,12 +33,16 @@ def records_and_pages(trial):
     depot = trial.fleet.depot("solo").start()
     trial.equal("restoring", depot.state(), "current", "a depot without peers")
     for record_id in ODD_IDS:
+        before = time.time()
         put = depot.call("PUT", path_of("odd", record_id), {"id": record_id})
         if trial.equal("records", put.status, 200, f"PUT of id {record_id!r}"):
             tag = put.json["tag"]
             trial.check("tags", re.fullmatch(r"solo:[^:]+:[1-9]\d*", tag), tag)
             expected = {"id": record_id, "body": {"id": record_id}, "tag": tag, "conflicts": {}}
-            trial.equal("records", depot.get(path_of("odd", record_id)).json, expected, "GET")
+            found = depot.get(path_of("odd", record_id)).json
+            written = found.pop("written_at_millis", 0) / 1000
+            trial.check("records", before - 0.001 <= written <= time.time(), f"written at {written}, and sent at {before}")
+            trial.equal("records", found, expected, "GET")
     trial.equal("records", depot.get("/v1/records/odd/a+b").json.get("id"), "a+b", "a plus in a path")
     neighbours = ["od", "odd-", "odd0", "odd_", "odda", "z" * 64]
     depot.save([line("put", collection, "a", {}) for collection in neighbours])

@@ -64,7 +64,7 @@ public final class Json {
     }
 
     /** The members of an object, in order. */
-    Map<String, Json> members() {
+    public Map<String, Json> members() {
         return unchecked(() -> MAPPER.readerForMapOf(Json.class).readValue(text));
     }
 

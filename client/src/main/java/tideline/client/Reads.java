@@ -1,5 +1,6 @@
 package tideline.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,9 +16,14 @@ record Reads(Http http, Wait condition) {
 
     /** A record on the wire, where the collection is left out if the path has named it. */
     private record Shown(
-            @Nullable String collection, String id, Json body, Tag tag, Map<String, List<Conflict>> conflicts) {
+            @Nullable String collection,
+            String id,
+            Json body,
+            Tag tag,
+            Map<String, List<Conflict>> conflicts,
+            @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis) {
         <T> Stored<T> in(String asked, Class<T> type, @Nullable String etag) {
-            return new Stored<>(asked, id, body.as(type), tag, conflicts, etag);
+            return new Stored<>(asked, id, body.as(type), tag, conflicts, writtenAtMillis, etag);
         }
 
         Stored<Json> untyped() {

@@ -1,6 +1,7 @@
 package tideline.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag the newest write visible in it
  * @param conflicts by field, the values written concurrently with the one in the body
+ * @param writtenAtMillis when the write that {@code tag} names was made. The records of an export do not say.
  * @param etag for {@link Edit#ifUnchanged}. Only a record that was read alone has one, and not those of a scan.
  */
 public record Stored<T>(
@@ -18,6 +20,10 @@ public record Stored<T>(
         T body,
         Tag tag,
         Map<String, List<Conflict>> conflicts,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
+        Long writtenAtMillis,
+
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag) {
     /** A value that lost to the one in the body, and stays until a write resolves it. */
     public record Conflict(Json value, Tag tag) {}

@@ -8,9 +8,10 @@ import tideline.clock.Tag;
  * {@link StreamedList}s, which can be read only while the view that they came from is open.
  *
  * @param tag that of the newest write visible in it
+ * @param stamp of that write
  * @param body in order of name, with no removals
  * @param conflicts the concurrent values that lost to those in the body, in order of field and then of falling stamp
  */
-public record Merged(Key key, Tag tag, List<Field> body, List<Conflict> conflicts) {
+public record Merged(Key key, Tag tag, long stamp, List<Field> body, List<Conflict> conflicts) {
     public record Conflict(Field field, Tag tag) {}
 }

@@ -69,7 +69,14 @@ final class Model {
             body.add(rivals.getFirst().field());
             rivals.stream().skip(1).forEach(loser -> conflicts.add(new Merged.Conflict(loser.field(), loser.tag())));
         }
-        return values.isEmpty() ? null : new Merged(key, values.getFirst().tag(), body, conflicts);
+        return values.isEmpty()
+                ? null
+                : new Merged(
+                        key,
+                        values.getFirst().tag(),
+                        events.get(values.getFirst().tag()).stamp(),
+                        body,
+                        conflicts);
     }
 
     private boolean removes(Edit edit, String writer, Value value, boolean isShown) {

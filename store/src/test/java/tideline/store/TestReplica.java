@@ -78,7 +78,12 @@ final class TestReplica implements AutoCloseable {
     static Merged onHeap(Merged record) {
         return record == null
                 ? null
-                : new Merged(record.key(), record.tag(), List.copyOf(record.body()), List.copyOf(record.conflicts()));
+                : new Merged(
+                        record.key(),
+                        record.tag(),
+                        record.stamp(),
+                        List.copyOf(record.body()),
+                        List.copyOf(record.conflicts()));
     }
 
     static void deleteTree(Path folder) {

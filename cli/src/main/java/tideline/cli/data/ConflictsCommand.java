@@ -6,13 +6,13 @@ import tideline.client.Tideline;
 
 @Command(
         name = "conflicts",
-        description = "Lists the records that hold concurrent values.",
+        description = "Lists the records that hold concurrent values which differ.",
         footer = "%nSettle one with: tideline patch COLLECTION ID '{\"field\":value}' --resolves TAG")
 public final class ConflictsCommand extends ReadCommand {
     @Override
     Exit read(Tideline replica) throws IOException {
         printAll(
-                replica.conflicts(),
+                replica.conflicts().filter(record -> !Text.conflicts(record).isEmpty()),
                 record -> record.collection() + "/" + record.id() + "  " + record.body() + Text.conflicts(record));
         return Exit.DONE;
     }

@@ -1,6 +1,7 @@
 package tideline.cli.data;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -24,7 +25,9 @@ public final class GetCommand extends ReadCommand {
         }
         Stored<Json> record = found.get();
         String etag = record.etag() == null ? "" : "\n  etag: " + record.etag();
-        print(record, record.body().indented() + "\n  tag: " + record.tag() + etag + Text.conflicts(record));
+        String written =
+                record.writtenAtMillis() instanceof Long millis ? "\n  written: " + Instant.ofEpochMilli(millis) : "";
+        print(record, record.body().indented() + "\n  tag: " + record.tag() + written + etag + Text.conflicts(record));
         return Exit.DONE;
     }
 }

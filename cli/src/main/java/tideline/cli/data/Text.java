@@ -1,6 +1,8 @@
 package tideline.cli.data;
 
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import tideline.client.Json;
 import tideline.client.Stored;
@@ -44,12 +46,19 @@ final class Text {
         return "[" + "#".repeat(filled) + ".".repeat(BAR_CELLS - filled) + "] " + (int) (fraction * 100) + "%";
     }
 
-    /** Each conflicting value on a line of its own, with the tag that resolves it. */
+    /**
+     * Each conflicting value on a line of its own, with the tag that resolves it. Two writers who chose the same value
+     * leave nothing for a person to decide, so that one is passed over.
+     */
     static String conflicts(Stored<Json> record) {
+        Map<String, Json> shown =
+                record.conflicts().isEmpty() ? Map.of() : record.body().members();
         var lines = new StringBuilder();
         record.conflicts().forEach((field, values) -> {
             for (Stored.Conflict conflict : values) {
-                lines.append("\n  conflict: %s = %s  (%s)".formatted(field, conflict.value(), conflict.tag()));
+                if (!Objects.equals(conflict.value(), shown.get(field))) {
+                    lines.append("\n  conflict: %s = %s  (%s)".formatted(field, conflict.value(), conflict.tag()));
+                }
             }
         });
         return lines.toString();

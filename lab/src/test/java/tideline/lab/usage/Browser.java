@@ -6,6 +6,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -36,6 +37,21 @@ final class Browser implements AutoCloseable {
 
     void open(String url) {
         driver.get(url);
+    }
+
+    /** A window cannot be made as narrow as a phone, so the page is told that it is on one. */
+    void emulatePhone() {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 390, "height", 844, "deviceScaleFactor", 2, "mobile", true));
+    }
+
+    /** The text of whatever reaches beyond a phone's right edge, and so is cut off or must be scrolled to. */
+    Object overflowingText() {
+        return run("""
+                return [...document.querySelectorAll("body *")]
+                  .filter((element) => element.getBoundingClientRect().right > 390).map((element) => element.textContent)
+                """);
     }
 
     void awaitText(String selector, String text) {

@@ -52,9 +52,10 @@ class CommandLineIT {
 
         Outcome read = tideline("get", "assets", "@Gleis 3/ü", "--wait-for", tag, "--json");
 
+        var stored = client.records("assets", Json.class).get("@Gleis 3/ü").orElseThrow();
         assertEquals("""
-                {"collection":"assets","id":"@Gleis 3/ü","body":%s,"tag":"%s","conflicts":{},"etag":%s}
-                """.formatted(body, tag, Json.of(etag("assets", "@Gleis 3/ü"))), read.out());
+                {"collection":"assets","id":"@Gleis 3/ü","body":%s,"tag":"%s","conflicts":{},"written_at_millis":%d,"etag":%s}
+                """.formatted(body, tag, stored.writtenAtMillis(), Json.of(stored.etag())), read.out());
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,6 +31,7 @@ class PageIT {
     @BeforeAll
     static void start() throws Exception {
         browser = new Browser();
+        browser.emulatePhone();
         fleet = SmallFleet.start(1);
     }
 
@@ -43,10 +45,12 @@ class PageIT {
 
         train.link().cut();
         train.link().reset();
-        Tag inTunnel = train.client().records("defects", Json.class).put(id, crews);
+        train.client().records("defects", Json.class).put(id, crews);
         fleet.depot().records("defects", Json.class).patch(id, Map.of("__proto__", "the office's"));
+        Tag inTunnel = train.client().records("defects", Json.class).put("agreed", Json.parse("{\"severity\":3}"));
+        fleet.depot().records("defects", Json.class).patch("agreed", Map.of("severity", 3));
         browser.awaitText("#state", "Offline");
-        browser.awaitText("#sending", "1 write");
+        browser.awaitText("#sending", "2 writes");
         browser.awaitText("#fleet-rows", "no link: ");
         train.link().heal();
         browser.awaitText("#state", "Current");
@@ -56,6 +60,8 @@ class PageIT {
         browser.awaitText("#record .choice.busy", "12345678901234567890.10");
         browser.awaitText("#record h2", id);
         assertEquals(0, browser.count("main img"));
+        assertEquals(1, browser.count("#record-list li"), "the same value from two writers is nothing to resolve");
+        assertEquals(List.of(), browser.overflowingText());
         browser.click("#record .choice.busy button");
         browser.awaitText("#record-note", "No record has a conflict");
 
@@ -92,6 +98,7 @@ class PageIT {
         browser.awaitText("#fleet-rows tr", "in 50 s");
         assertEquals(2400, browser.count("#mosaic i"));
         assertEquals(50, browser.count("#fleet-rows tr"));
+        assertEquals(List.of(), browser.overflowingText());
         browser.type("#fleet-search", "train-2400");
         browser.awaitText("#fleet-rows tr", "needs a snapshot");
     }

@@ -10,7 +10,6 @@ import tideline.clock.ByteWriter;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.LongTable;
-import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -55,7 +54,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
 
     @Override
     public @Nullable Merged visible(Key key) {
-        Tag newest = null;
+        Version newest = null;
         SmallSet<Slice> shown = new SmallSet<>();
         List<Field> body = new ArrayList<>();
         List<Conflict> conflicts = new ArrayList<>();
@@ -64,7 +63,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
                 if (cell.value().isNone()) {
                     continue;
                 }
-                newest = newest == null ? version.tag() : newest;
+                newest = newest == null ? version : newest;
                 if (cell.name().isNone()) {
                     continue;
                 }
@@ -78,7 +77,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         }
         body.sort(Comparator.comparing(Field::name));
         conflicts.sort(Comparator.comparing(conflict -> conflict.field().name()));
-        return newest == null ? null : new Merged(key, newest, body, conflicts);
+        return newest == null ? null : new Merged(key, newest.tag(), newest.stamp(), body, conflicts);
     }
 
     /** Whether one clock's writes brought all of it. */

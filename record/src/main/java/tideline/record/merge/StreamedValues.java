@@ -54,6 +54,7 @@ final class StreamedValues<T> implements Iterator<T> {
         return new Merged(
                 key,
                 newest.tag(),
+                newest.stamp(),
                 new StreamedList<>(fields, () -> body(record)),
                 new StreamedList<>(conflicts, () -> conflicts(record)));
     }

@@ -217,7 +217,7 @@ final class Reads {
         try (JsonGenerator json = JsonOutput.generator(out)) {
             var writer = new RecordWriter(json, lineage);
             for (RecordCursor records = view.all(null); records.nextRecord() instanceof Merged record; count++) {
-                writer.writeWithCollection(record);
+                writer.writeForExport(record);
                 json.writeRaw('\n');
             }
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import tideline.clock.Lineage;
+import tideline.clock.Stamps;
 import tideline.record.Field;
 import tideline.record.Merged;
 import tideline.record.Op;
@@ -28,7 +29,20 @@ record RecordWriter(JsonGenerator json, Lineage lineage) {
         json.writeEndObject();
     }
 
+    /** An export never gains a field, since the replicas of a mixed fleet are compared by it. */
+    void writeForExport(Merged record) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("collection", record.key().collection());
+        writeContent(record);
+        json.writeEndObject();
+    }
+
     void writeMembers(Merged record) throws IOException {
+        writeContent(record);
+        json.writeNumberField("written_at_millis", Stamps.millis(record.stamp()));
+    }
+
+    private void writeContent(Merged record) throws IOException {
         json.writeStringField("id", record.key().id());
         writeBody(record.body());
         json.writeStringField("tag", lineage.format(record.tag()));

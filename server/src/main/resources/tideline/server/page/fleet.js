@@ -12,6 +12,7 @@ const SOON_SECONDS = 1800;
 /** Most urgent first. */
 const TONES = { silent: "bad", behind: "busy", current: "good", elsewhere: "idle", spare: "idle" };
 const STANDINGS = Object.keys(TONES);
+const HEADINGS = [...document.querySelectorAll("#fleet th")].map((heading) => heading.textContent);
 const names = new Intl.Collator("en", { numeric: true });
 
 let replicas = [];
@@ -109,15 +110,17 @@ function drawMosaic(matches) {
 }
 
 function row({ name, standing, detail, silentSeconds, lacks, unsafe, secondsLeft }) {
-  const number = (value, show, tone = "") => element("td", { className: `number ${tone}` }, value == null ? "–" : show(value));
-  return element(
-    "tr",
-    {},
+  const number = (value, show, tone = "") =>
+    element("td", { className: `number ${tone} ${value == null ? "unknown" : ""}` }, value == null ? "–" : show(value));
+  const cells = [
     element("td", {}, name),
     element("td", {}, element("span", { className: `dot ${TONES[standing]}` }, standing), element("span", { className: "quiet" }, detail && ` · ${detail}`)),
     number(silentSeconds, (seconds) => (seconds < 2 ? "now" : `${duration(seconds)} ago`)),
     number(lacks, count),
     number(unsafe, count),
     number(secondsLeft, (seconds) => (seconds ? `in ${duration(seconds)}` : "needs a snapshot"), secondsLeft < SOON_SECONDS ? "bad" : ""),
-  );
+  ];
+  // On a narrow screen there is no heading row, and each figure carries its own.
+  cells.forEach((cell, index) => (cell.dataset.heading = HEADINGS[index]));
+  return element("tr", {}, ...cells);
 }

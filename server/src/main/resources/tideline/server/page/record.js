@@ -5,11 +5,22 @@ import { byId, element } from "./dom.js";
 
 const MOST_FIELDS = 500;
 
-export const conflictCount = (record) => Object.values(record.conflicts).flat().length;
+/** Two writers who chose the same value leave nothing for a person to decide. */
+function rivalsOf(value, conflicts) {
+  const seen = new Set([JSON.stringify(value)]);
+  return conflicts.filter((conflict) => seen.size < seen.add(JSON.stringify(conflict.value)).size);
+}
+
+/** A map, because a field may be called "constructor" or "__proto__". */
+function disputedFields(record) {
+  const body = new Map(Object.entries(record.body));
+  return new Map(Object.entries(record.conflicts).filter(([name, conflicts]) => rivalsOf(body.get(name), conflicts).length));
+}
+
+export const conflictCount = (record) => disputedFields(record).size;
 
 export function showRecord(record, afterResolving) {
-  // A map, because a field may be called "constructor" or "__proto__".
-  const conflicts = new Map(Object.entries(record.conflicts));
+  const conflicts = disputedFields(record);
   const fields = Object.entries(record.body).sort(([a], [b]) => conflicts.has(b) - conflicts.has(a));
   const problem = element("p", { className: "problem", role: "alert" });
 
@@ -28,7 +39,7 @@ export function showRecord(record, afterResolving) {
       "div",
       {},
       element("h2", {}, `${record.collection} / ${record.id}`),
-      element("p", { className: "quiet" }, "Newest write ", element("code", {}, record.tag)),
+      element("p", { className: "quiet" }, `Written ${writtenAt(record)}, as `, element("code", {}, record.tag)),
       problem,
     ),
     element("dl", {}, ...fields.slice(0, MOST_FIELDS).map(field)),
@@ -47,8 +58,11 @@ function choices(value, conflicts, choose) {
     );
   return [
     choice("idle", value, "Shown to readers"),
-    ...conflicts.map((conflict) => choice("busy", conflict.value, `Written meanwhile on ${conflict.tag.split(":")[0]}`)),
+    ...rivalsOf(value, conflicts).map((conflict) => choice("busy", conflict.value, `Written meanwhile on ${conflict.tag.split(":")[0]}`)),
   ];
 }
+
+// Records are read with their numbers kept as text.
+const writtenAt = (record) => new Date(Number(JSON.stringify(record.written_at_millis))).toLocaleString();
 
 const shown = (value) => element("pre", {}, JSON.stringify(value, null, 2));

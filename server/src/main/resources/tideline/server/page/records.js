@@ -27,7 +27,7 @@ async function showPage(after, chosen) {
   byId("record-note").textContent = "Looking…";
   const page = await fetchPage(after).catch((error) => ({ records: [], problem: error.message }));
   if (request !== latestRequest) return;
-  // A search for conflicts gives up after so many records, and says where to go on.
+  // A page of conflicts may have nothing to show, and not be the last.
   if (!page.records.length && page.next) return showPage(page.next);
 
   const rows = page.records.map((record) => row(record, () => showPage(after, record)));
@@ -44,7 +44,10 @@ async function showPage(after, chosen) {
 const nothingFound = () => (conflictsOnly ? "No record has a conflict." : "No records here.");
 
 async function fetchPage(after) {
-  if (conflictsOnly) return getExactly("v1/conflicts", { after, limit: PAGE_RECORDS });
+  if (conflictsOnly) {
+    const page = await getExactly("v1/conflicts", { after, limit: PAGE_RECORDS });
+    return { ...page, records: page.records.filter(conflictCount) };
+  }
 
   const collection = await chosenCollection();
   if (!collection) return { records: [] };

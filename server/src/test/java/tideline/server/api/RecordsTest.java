@@ -37,12 +37,16 @@ class RecordsTest {
         String path = "/v1/records/life/1";
         depot.put(path, "{\"old\":0}").expect(200);
         depot.put(path, "{\"a\":1,\"b\":2,\"c\":null}").expect(200);
+        long beforeMillis = System.currentTimeMillis();
         String tag = depot.call("PATCH", path, "{\"a\":null,\"d\":4}").tag();
+        long afterMillis = System.currentTimeMillis();
 
         var read = depot.get(path + "?wait_for=" + tag);
-        assertEquals(
-                "{\"id\":\"1\",\"body\":{\"b\":2,\"c\":null,\"d\":4},\"tag\":\"" + tag + "\",\"conflicts\":{}}\n",
-                read.text());
+        long writtenMillis = read.json().get("written_at_millis").asLong();
+        assertTrue(beforeMillis <= writtenMillis && writtenMillis <= afterMillis, read.text());
+        assertEquals("""
+                {"id":"1","body":{"b":2,"c":null,"d":4},"tag":"%s","conflicts":{},"written_at_millis":%d}
+                """.formatted(tag, writtenMillis), read.text());
         assertEquals("current", read.header("Tideline-State"));
         assertTrue(tag.matches("depot-1:[0-9a-f]{16}:[0-9]+"), tag);
 
