@@ -14,9 +14,10 @@ import tideline.log.LogDamagedException;
 import tideline.log.LogLimits;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
-import tideline.store.Store;
 import tideline.store.StoreDamagedException;
+import tideline.store.prepared.PreparationPolicy;
 import tideline.sync.Replica;
+import tideline.sync.Role;
 import tideline.sync.Storage;
 import tideline.sync.host.Host;
 
@@ -72,10 +73,13 @@ record StoredReplica(Replica replica, Storage storage, List<ClockMap> onlyInQuar
                 // The logs have every write, and replaying them may need the room.
                 quarantine.makeRoom();
             }
-            Store store = opened.add(RocksStore.open(folder.store(), lineage));
+            RocksStore store = opened.add(RocksStore.open(folder.store(), lineage));
             if (!lineage.knows(store.applied())) {
                 quarantine.awaitWrites(store.applied());
                 throw new StoreDamagedException("the store holds writes whose lineage is lost");
+            }
+            if (config.replica().role() == Role.DEPOT) {
+                store.prepareSnapshots(PreparationPolicy.ofDepot(config.logRetention()));
             }
             var storage = new Storage(disk, lineage, log, store, quarantine.logs());
             var stored = new StoredReplica(

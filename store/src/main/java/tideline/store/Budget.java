@@ -35,6 +35,11 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
         return Math.clamp(backlogBytes / (20 * MIB), 1, Workers.CORES + 1);
     }
 
+    /** For each of those. A replica that is taking a snapshot has no backlog. */
+    long mergeBytes() {
+        return backlogBytes / installThreads() * 3 / 4;
+    }
+
     /** What a view that will be open for long may keep on the heap. There can be dozens, each with runs of its own. */
     long lastingViewBytes() {
         return flushBytes / 32;

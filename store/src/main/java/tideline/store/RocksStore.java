@@ -1,11 +1,13 @@
 package tideline.store;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
-import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
@@ -13,11 +15,14 @@ import tideline.record.DiskFullException;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.store.prepared.PreparationPolicy;
+import tideline.store.prepared.SnapshotPreparer;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
 import tideline.store.snapshot.ChunkMaker;
 import tideline.store.snapshot.CostEstimator;
+import tideline.store.snapshot.CostEstimator.Estimate;
 import tideline.store.snapshot.SnapshotStager;
 import tideline.store.work.Workers;
 
@@ -35,10 +40,13 @@ public final class RocksStore implements Store {
     private final Tiers tiers;
     private final BackgroundTask flusher;
     private final BlobCompactor blobs;
+    private final Path preparedFolder;
+    private volatile @Nullable Preparation preparation;
 
     RocksStore(Path folder, Lineage lineage, Budget budget) {
         this.lineage = lineage;
         this.budget = budget;
+        this.preparedFolder = folder.resolve("prepared");
         this.workers = new Workers("store", budget.foldThreads());
         this.hot = new HotRecords(budget.flushBytes() / 2);
         this.standings = new Standings(lineage, budget.flushBytes());
@@ -122,6 +130,9 @@ public final class RocksStore implements Store {
     public void flush() {
         tiers.flush();
         blobs.request();
+        if (preparation instanceof Preparation started) {
+            started.request();
+        }
     }
 
     @Override
@@ -137,20 +148,42 @@ public final class RocksStore implements Store {
                 lineage,
                 staging,
                 budget.installThreads(),
+                budget.mergeBytes(),
                 (map, stamp) -> tiers.install(staging, new Applied(map, stamp)));
     }
 
     @Override
     public SnapshotCost estimateSnapshot(ClockMap base) {
         try (ContentsView view = openView()) {
-            return CostEstimator.estimate(
-                    view, new Horizon(new Coverage(lineage, base)), budget.pageBytes(), budget.snapshotThreads());
+            Estimate estimate = CostEstimator.estimate(view, new Coverage(lineage, base), budget.pageBytes());
+            return new SnapshotCost(
+                    estimate.packedBytes(), NANOSECONDS.toMillis(estimate.workNanos() / budget.snapshotThreads()));
         }
+    }
+
+    @Override
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+        return preparation instanceof Preparation started ? started.preparer().open(base, fromKey) : null;
+    }
+
+    /** Keeps snapshots prepared from now on, in the background. Call it once, before anything is applied. */
+    public void prepareSnapshots(PreparationPolicy policy) {
+        preparation = new Preparation(preparedFolder, lineage, tiers, policy, System.currentTimeMillis()).start();
+    }
+
+    /** As {@link #prepareSnapshots}, for a caller that has its own idea of the time, and takes the steps itself. */
+    public SnapshotPreparer snapshotPreparer(PreparationPolicy policy, long wallMillis) {
+        Preparation manual = new Preparation(preparedFolder, lineage, tiers, policy, wallMillis);
+        preparation = manual;
+        return manual.preparer();
     }
 
     /** Does not flush, since the log has everything. */
     @Override
     public void close() {
+        if (preparation instanceof Preparation started) {
+            started.close();
+        }
         flusher.close();
         blobs.close();
         tiers.close();

@@ -5,14 +5,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.store.Contents.Layer;
+import tideline.store.prepared.FlushSpool;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Edition;
 import tideline.store.rocks.RowWriter;
@@ -38,11 +42,13 @@ final class Tiers implements AutoCloseable {
     private final Database database;
     private final Lineage lineage;
     private final Workers workers;
+    private final LongAdder appliedBytes = new LongAdder();
     private final AtomicReference<Contents> contents;
     private final ReentrantLock ingesting = new ReentrantLock(true);
     private volatile long backlogUntilNanos = System.nanoTime();
     private volatile boolean hasBlobs;
     private volatile boolean closed;
+    private volatile @Nullable FlushSpool spool;
 
     Tiers(Database database, Lineage lineage, Workers workers) {
         this.workers = workers;
@@ -76,12 +82,23 @@ final class Tiers implements AutoCloseable {
 
     /** Shows more runs, and the map that goes with them, at one instant. */
     void add(List<Run> runs, UnaryOperator<Applied> advance) {
+        runs.forEach(run -> appliedBytes.add(run.rowBytes()));
         update(now -> now.adding(runs, advance.apply(now.applied())));
         for (List<Layer> crowd = crowd(); !crowd.isEmpty(); crowd = crowd()) {
             List<Layer> parts = crowd;
             Layer merged = Layer.merge(parts);
             update(now -> now.replacing(parts, merged));
         }
+    }
+
+    /** Of all the rows that were added since the store was opened. */
+    long appliedBytes() {
+        return appliedBytes.sum();
+    }
+
+    /** Offers it the rows of every flush from now on. */
+    void spoolTo(FlushSpool copies) {
+        spool = copies;
     }
 
     void noteBacklog() {
@@ -164,10 +181,13 @@ final class Tiers implements AutoCloseable {
             List<Run> runs = start.runs();
             Edition disk = start.disk().rows();
             List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()));
-            workers.forEach(
-                    ranges,
-                    flushThreads(),
-                    range -> staging.write(out -> new Settling(disk, out).writeAll(range.of(runs))));
+            Optional<FlushSpool.Flush> copy = Optional.ofNullable(spool).flatMap(FlushSpool::startFlush);
+            workers.forEach(ranges, flushThreads(), range -> {
+                staging.write(out -> new Settling(disk, out).writeAll(range.of(runs)));
+                copy.ifPresent(spooled -> spooled.add(range.of(runs)));
+            });
+            copy.ifPresent(spooled ->
+                    spooled.commit(start.disk().flushed().map(), start.applied().map()));
             ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
         }
     }

@@ -75,7 +75,7 @@ class StoreModelTest {
         }
     }
 
-    private static void write(Random random, UnaryOperator<Edit> shape, Model model, TestReplica replica) {
+    static void write(Random random, UnaryOperator<Edit> shape, Model model, TestReplica replica) {
         Set<Tag> held = held(replica);
         List<Edit> edits = new ArrayList<>();
         for (int left = random.nextInt(1, 4); left > 0; left--) {
@@ -93,7 +93,7 @@ class StoreModelTest {
         }
     }
 
-    private static void check(Model model, TestReplica replica) {
+    static void check(Model model, TestReplica replica) {
         Set<Tag> held = held(replica);
         try (View view = replica.store.view()) {
             for (Key key : RandomEdits.KEYS) {

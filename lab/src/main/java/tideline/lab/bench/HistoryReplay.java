@@ -33,14 +33,21 @@ final class HistoryReplay {
     void depot(Path path, String name, long endMillis) throws IOException, InterruptedException {
         int firstLogged = plan.partsBefore(Math.min(plan.minutes(), (int) LOG_RETENTION.toMinutes()));
         try (PreparedFolder folder = new PreparedFolder(path, name, new Lineage())) {
-            replay(name, 0, firstLogged, (_, blocks) -> folder.apply(blocks));
+            replay(name, 0, plan.preloadParts(), (_, blocks) -> folder.apply(blocks));
+            SnapshotPast snapshots =
+                    folder.prepareSnapshots(LOG_RETENTION, endMillis - plan.minutes() * 60_000L, endMillis);
+            PartSink store = (part, blocks) -> {
+                folder.apply(blocks);
+                folder.afterApplying(() -> snapshots.passTo(endMillis - (plan.parts() - part - 1) * 60_000L));
+            };
+            replay(name, plan.preloadParts(), firstLogged, store);
             folder.cutLog();
             replay(name, firstLogged, plan.parts(), (part, blocks) -> {
                 long minuteMillis = endMillis - (plan.parts() - part) * 60_000L;
                 for (int i = 0; i < blocks.size(); i++) {
                     folder.log(blocks.subList(i, i + 1), minuteMillis + 60_000L * (i + 1) / blocks.size());
                 }
-                folder.apply(blocks);
+                store.accept(part, blocks);
             });
             folder.settle();
         }

@@ -3,6 +3,7 @@ package tideline.lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ final class PreparedFolder implements AutoCloseable {
     private final DataFolder folder;
     private final Lineage lineage;
     private final Log log;
-    private Store store;
+    private RocksStore store;
     private ClockMap map;
     private List<Block> batch = new ArrayList<>();
     private long batchBytes;
@@ -69,6 +70,18 @@ final class PreparedFolder implements AutoCloseable {
             batchBytes += block.rawBytes();
             map = map.advance(block.spans());
         }
+    }
+
+    /** From here on, prepares snapshots as a running depot would, for a history that is to end at some time. */
+    SnapshotPast prepareSnapshots(Duration retention, long nowMillis, long endMillis) {
+        flush();
+        return new SnapshotPast(store, retention, nowMillis, endMillis);
+    }
+
+    /** Runs a task once all the blocks so far are applied, and before any more are. */
+    void afterApplying(Runnable task) {
+        startApplying();
+        applying = applying.thenRunAsync(task, Thread.ofPlatform()::start);
     }
 
     /** Moves the log's cutoff past all that was applied. */
@@ -116,7 +129,7 @@ final class PreparedFolder implements AutoCloseable {
             }
             Path open = segments.getLast();
             share(source.resolve("log"), copy.log(), file -> file.toString().endsWith(".log") && !file.equals(open));
-            share(source.resolve("store"), copy.store(), file -> file.toString().endsWith(".sst"));
+            share(source.resolve("store"), copy.store(), PreparedFolder::isImmutableInStore);
         }
     }
 
@@ -144,6 +157,10 @@ final class PreparedFolder implements AutoCloseable {
                 }
             }
         }
+    }
+
+    private static boolean isImmutableInStore(Path file) {
+        return file.toString().endsWith(".sst") || file.toString().matches(".*/prepared/(pages|flushes)/.*");
     }
 
     private void startApplying() {

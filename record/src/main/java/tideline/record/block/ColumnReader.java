@@ -35,6 +35,11 @@ public final class ColumnReader implements AutoCloseable {
         return texts.text;
     }
 
+    /** Of its text and literals. */
+    public long heapBytes() {
+        return (long) texts.text.length + texts.literalText.length;
+    }
+
     public ByteReader plain() {
         return unpacker.in;
     }

@@ -24,6 +24,10 @@ public final class Entries {
     /** Well above a large record's threshold, so that one which only comes near it is never reduced in passes. */
     private static final int MAX_REDUCED_AT_ONCE_BYTES = 4 * LargeRecord.THRESHOLD_BYTES;
 
+    public interface BufferByWrite {
+        ByteWriter of(long clock, long tick);
+    }
+
     private Entries() {}
 
     /** Appends the entries of one write. */
@@ -84,6 +88,16 @@ public final class Entries {
             if (!entry.isKnownTo(held)) {
                 out.raw(bytes, entry.from, entry.end - entry.from);
             }
+        }
+    }
+
+    /** Appends each entry to the buffer that is chosen for the write that brought it. */
+    public static void distribute(byte[] bytes, int offset, int length, BufferByWrite buffers) {
+        for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
+            ByteWriter out = entry.isRemoval()
+                    ? buffers.of(entry.removerClock, entry.removerTick)
+                    : buffers.of(entry.clock, entry.tick);
+            out.raw(bytes, entry.from, entry.end - entry.from);
         }
     }
 

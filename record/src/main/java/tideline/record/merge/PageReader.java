@@ -14,6 +14,8 @@ import tideline.record.block.TextColumn;
  * that it gives could have come from a legal write. The keys are left unchecked.
  */
 public final class PageReader {
+    private static final int HEAP_BYTES_PER_ENTRY = 16;
+
     private record Group(EntryShape shape, List<Slice> names, List<TextColumn> columns) {}
 
     private final Coverage claimed;
@@ -57,6 +59,11 @@ public final class PageReader {
                     .toArray(Group[]::new);
             in.plain().expectEnd();
         }
+    }
+
+    /** Roughly what it keeps on the heap. */
+    public long heapBytes() {
+        return in.heapBytes() + (long) HEAP_BYTES_PER_ENTRY * (entryCounts.length + groupNumbers.length);
     }
 
     public boolean hasNext() {

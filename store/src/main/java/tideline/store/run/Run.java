@@ -67,7 +67,7 @@ public final class Run {
         return bound(2 * (until == null ? size : firstAtOrAfter(until))) - bound(2 * firstAtOrAfter(range.from()));
     }
 
-    int rowBytes() {
+    public int rowBytes() {
         return rowBytes;
     }
 

@@ -13,10 +13,10 @@ import tideline.clock.MalformedException;
  * @param snapshot random, so that the chunks of two snapshots are never taken for one
  * @param number counts from 0, so that none is lost or repeated
  */
-record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
+public record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
     private static final int FORMAT = 5;
 
-    enum Kind {
+    public enum Kind {
         /** The highest stamp, and the map. */
         START,
         CLOCKS,
@@ -25,7 +25,17 @@ record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
         MORE_OF_A_ROW,
         /** Goes in front of the next chunk's payload. */
         PART,
-        END
+        END,
+        /** This and the rest are only in a prepared snapshot: see {@link ShardMerger}. */
+        PAGE_MAP,
+        /** A page that may share keys with any other of its shard. */
+        SHARD_PAGE,
+        SHARD_END
+    }
+
+    /** What a chunk with this number takes besides its payload. */
+    public static int overheadBytes(long number) {
+        return 2 + Long.BYTES + new ByteWriter().varLong(number).size() + Integer.BYTES;
     }
 
     static Chunk parse(byte[] bytes) {
@@ -36,11 +46,11 @@ record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
                 "bad chunk checksum");
         ByteReader in = new ByteReader(bytes, 0, end);
         MalformedException.unless(in.oneByte() == FORMAT, "unknown snapshot format");
-        Kind kind = Kind.values()[(int) in.upTo(Kind.END.ordinal())];
+        Kind kind = Kind.values()[(int) in.upTo(Kind.SHARD_END.ordinal())];
         return new Chunk(kind, in.fixedLong(), in.varLong(), in.raw(in.remaining()));
     }
 
-    byte[] toBytes() {
+    public byte[] toBytes() {
         ByteWriter out = new ByteWriter(payload.length + 32);
         out.oneByte(FORMAT)
                 .oneByte(kind.ordinal())

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
@@ -58,14 +59,19 @@ public final class ChunkMaker implements SnapshotReader {
         this.ranges = source.ranges().stream()
                 .flatMap(range -> range.notBelow(fromKey).stream())
                 .iterator();
-        ByteWriter start = new ByteWriter().fixedLong(source.highestStamp());
-        source.applied().writeTo(start);
-        ready.add(new Packed(Kind.START, start.toBytes()));
-        List<Clock> clocks = base.clocksMissing(source.applied());
+        writeOpening(
+                source.applied(), source.highestStamp(), base, (kind, payload) -> ready.add(new Packed(kind, payload)));
+    }
+
+    /** Gives the payloads that come before any rows. */
+    public static void writeOpening(ClockMap map, long highestStamp, Coverage base, BiConsumer<Kind, byte[]> out) {
+        ByteWriter start = new ByteWriter().fixedLong(highestStamp);
+        map.writeTo(start);
+        out.accept(Kind.START, start.toBytes());
+        List<Clock> clocks = base.clocksMissing(map);
         for (int from = 0; from < clocks.size(); from += CLOCKS_PER_CHUNK) {
             List<Clock> some = clocks.subList(from, Math.min(from + CLOCKS_PER_CHUNK, clocks.size()));
-            ready.add(new Packed(
-                    Kind.CLOCKS, new ByteWriter().list(some, Clock::writeTo).toBytes()));
+            out.accept(Kind.CLOCKS, new ByteWriter().list(some, Clock::writeTo).toBytes());
         }
     }
 

@@ -29,6 +29,7 @@ final class ChunkTaker {
     private final TableJobs jobs;
     private final List<byte[]> pages = new ArrayList<>();
     private final ByteWriter parts = new ByteWriter();
+    private final ShardMerger shards;
     private long pagesBytes;
     private long snapshot;
     private long chunks;
@@ -37,12 +38,13 @@ final class ChunkTaker {
     private boolean started;
     private boolean ended;
 
-    ChunkTaker(ClockMap map, Lineage lineage, Staging staging, TableJobs jobs) {
+    ChunkTaker(ClockMap map, Lineage lineage, Staging staging, TableJobs jobs, long mergeBytes) {
         this.map = map;
         this.heads = new Heads(map);
         this.lineage = lineage;
         this.staging = staging;
         this.jobs = jobs;
+        this.shards = new ShardMerger(() -> new Coverage(lineage, map), staging, jobs, mergeBytes);
     }
 
     void add(byte[] bytes) {
@@ -84,6 +86,9 @@ final class ChunkTaker {
             case START -> start(new ByteReader(payload));
             case CLOCKS -> new ByteReader(payload).list(Clock::readFrom).forEach(lineage::add);
             case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
+            case PAGE_MAP -> shards.addPageMap(payload);
+            case SHARD_PAGE -> shards.addPage(payload, snapshot, highestStamp);
+            case SHARD_END -> shards.startFile(snapshot, highestStamp);
             case PART -> throw new IllegalArgumentException("a part means nothing alone");
             case END -> end();
         }
@@ -109,6 +114,7 @@ final class ChunkTaker {
     private void end() {
         MalformedException.unless(
                 IntStream.range(0, map.size()).allMatch(i -> lineage.knows(map.clock(i))), "a clock is unknown");
+        MalformedException.unless(shards.isEmpty(), "a shard is unfinished");
         startFile();
         ended = true;
     }

@@ -2,11 +2,11 @@ package tideline.store.snapshot;
 
 import java.util.List;
 import tideline.clock.ByteWriter;
+import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.record.merge.Heads;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.PageWriter;
-import tideline.store.SnapshotCost;
 import tideline.store.run.Cursor;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
@@ -30,6 +30,12 @@ public final class CostEstimator {
     private static final long NANOS_PER_BYTE_READ = 2;
     private static final long NANOS_PER_BYTE_PACKED = 10;
 
+    /**
+     * @param rowBytes of the keys and entries that would be packed
+     * @param workNanos on one thread
+     */
+    public record Estimate(long packedBytes, long rowBytes, long workNanos) {}
+
     private final RowSource source;
     private final Heads heads;
     private final int pageBytes;
@@ -37,6 +43,7 @@ public final class CostEstimator {
     private final LackingEntries lacking;
     private PageWriter page;
     private long packedBytes;
+    private long rowBytes;
     private long workNanos;
 
     private CostEstimator(RowSource source, Horizon base, int pageBytes) {
@@ -47,12 +54,19 @@ public final class CostEstimator {
         this.page = new PageWriter(heads, text);
     }
 
-    /** @param threads how many would make the snapshot */
-    public static SnapshotCost estimate(RowSource source, Horizon base, int pageBytes, int threads) {
-        return new CostEstimator(source, base, pageBytes).estimate(threads);
+    public static Estimate estimate(RowSource source, Coverage base, int pageBytes) {
+        return new CostEstimator(source, new Horizon(base), pageBytes).estimate();
     }
 
-    private SnapshotCost estimate(int threads) {
+    public static long nanosToRead(Cursor row) {
+        return NANOS_PER_ROW_READ + NANOS_PER_BYTE_READ * sizeOf(row);
+    }
+
+    public static long nanosToPack(long entryBytes) {
+        return NANOS_PER_BYTE_PACKED * entryBytes;
+    }
+
+    private Estimate estimate() {
         long storedBytes = source.storedBytes(new KeyRange(Keys.first(), null));
         List<KeyRange> ranges = source.ranges(Math.max(storedBytes / SAMPLES, SAMPLE_STORED_BYTES));
         long sampledBytes = 0;
@@ -61,7 +75,8 @@ public final class CostEstimator {
         }
         packedBytes += page.pack().length;
         double scale = sampledBytes == 0 ? 1 : (double) storedBytes / sampledBytes;
-        return new SnapshotCost(Math.round(packedBytes * scale), Math.round(workNanos * scale / threads / 1e6));
+        return new Estimate(
+                Math.round(packedBytes * scale), Math.round(rowBytes * scale), Math.round(workNanos * scale));
     }
 
     /** Returns how many of the store's bytes the sample stands for. */
@@ -87,7 +102,7 @@ public final class CostEstimator {
     }
 
     private void add(Cursor row) {
-        workNanos += NANOS_PER_ROW_READ + NANOS_PER_BYTE_READ * sizeOf(row);
+        workNanos += nanosToRead(row);
         lacking.start(row);
         for (boolean isFirst = true; lacking.next(); isFirst = false) {
             if (!isFirst || page.sizeBytes() >= pageBytes) {
@@ -95,7 +110,8 @@ public final class CostEstimator {
                 page = new PageWriter(heads, text);
             }
             lacking.addTo(page, row);
-            workNanos += NANOS_PER_BYTE_PACKED * lacking.sizeBytes();
+            rowBytes += row.keySize() + lacking.sizeBytes();
+            workNanos += nanosToPack(lacking.sizeBytes());
         }
     }
 

@@ -10,7 +10,7 @@ import tideline.record.merge.Reduction;
 import tideline.store.run.Cursor;
 
 /** The entries of one row after another that a receiver lacks, in pieces of about a page at most. For one thread. */
-final class LackingEntries {
+public final class LackingEntries {
     private final Horizon base;
     private final int pageBytes;
     private final ByteWriter trimmed = new ByteWriter();
@@ -19,13 +19,13 @@ final class LackingEntries {
     private int from;
     private int size;
 
-    LackingEntries(Horizon base, int pageBytes) {
+    public LackingEntries(Horizon base, int pageBytes) {
         this.base = base;
         this.pageBytes = pageBytes;
     }
 
     /** Trims first, since what is left of most rows then needs no reducing. */
-    void start(Cursor row) {
+    public void start(Cursor row) {
         lacking.clear();
         from = 0;
         size = 0;
@@ -40,7 +40,7 @@ final class LackingEntries {
     }
 
     /** Steps to the row's next piece, if there is one. */
-    boolean next() {
+    public boolean next() {
         if (rest != null) {
             lacking.clear();
             rest.appendSome(pageBytes, lacking);
@@ -52,7 +52,16 @@ final class LackingEntries {
         return size > 0;
     }
 
-    int sizeBytes() {
+    /** Holds the piece, until the next step. */
+    public byte[] bytes() {
+        return lacking.buffer();
+    }
+
+    public int from() {
+        return from;
+    }
+
+    public int sizeBytes() {
         return size;
     }
 

@@ -23,6 +23,7 @@ public final class SnapshotStager implements SnapshotInstaller {
     private final Lineage lineage;
     private final Staging staging;
     private final TableJobs jobs;
+    private final long mergeBytes;
     private final ObjLongConsumer<ClockMap> install;
     private final List<Block> blocks = new ArrayList<>();
     private long blocksBytes;
@@ -33,12 +34,15 @@ public final class SnapshotStager implements SnapshotInstaller {
     /**
      * Takes over the staging.
      *
+     * @param mergeBytes how much of the heap each thread may take, to merge the pages of a prepared snapshot
      * @param install merges it into the store, given its map and its highest stamp
      */
-    public SnapshotStager(Lineage lineage, Staging staging, int threads, ObjLongConsumer<ClockMap> install) {
+    public SnapshotStager(
+            Lineage lineage, Staging staging, int threads, long mergeBytes, ObjLongConsumer<ClockMap> install) {
         this.lineage = lineage;
         this.staging = staging;
         this.jobs = new TableJobs(threads);
+        this.mergeBytes = mergeBytes;
         this.install = install;
     }
 
@@ -47,7 +51,7 @@ public final class SnapshotStager implements SnapshotInstaller {
         if (snapshot != null) {
             snapshot.startFile();
         }
-        snapshot = new ChunkTaker(map, lineage, staging, jobs);
+        snapshot = new ChunkTaker(map, lineage, staging, jobs, mergeBytes);
     }
 
     @Override

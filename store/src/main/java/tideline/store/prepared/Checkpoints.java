@@ -1,0 +1,58 @@
+package tideline.store.prepared;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.ClockMap;
+
+/**
+ * The checkpoints that a shard's bands are cut at, oldest first. A train is sent the whole of the band in which it left,
+ * so no band may be more than a small share of all that follows it. They therefore thin out geometrically with age,
+ * which is measured in bytes written since.
+ */
+record Checkpoints(List<Checkpoint> all) {
+    /** The most by which a checkpoint may be older than the next, unless none was ever taken between them. */
+    private static final double AGE_RATIO = 1.25;
+
+    static Checkpoints startingAt(ClockMap map, long wallMillis) {
+        return new Checkpoints(List.of(new Checkpoint(0, map, 0, wallMillis)));
+    }
+
+    Checkpoint oldest() {
+        return all.getFirst();
+    }
+
+    Checkpoint newest() {
+        return all.getLast();
+    }
+
+    /** @param bytes applied since the newest */
+    Checkpoints adding(ClockMap map, long bytes, long wallMillis) {
+        Checkpoint added = new Checkpoint(newest().number() + 1, map, newest().appliedBytes() + bytes, wallMillis);
+        List<Checkpoint> kept = new ArrayList<>(List.of(oldest()));
+        for (int i = 1; i < all.size(); i++) {
+            long ageOfPrevious = added.appliedBytes() - kept.getLast().appliedBytes();
+            if (i == all.size() - 1
+                    || ageOfPrevious
+                            > AGE_RATIO * (added.appliedBytes() - all.get(i + 1).appliedBytes())) {
+                kept.add(all.get(i));
+            }
+        }
+        kept.add(added);
+        return new Checkpoints(List.copyOf(kept));
+    }
+
+    /** Without those that no train needs which left at or after this time. */
+    Checkpoints reachingBackTo(long wallMillis) {
+        return all.size() > 1 && all.get(1).wallMillis() <= wallMillis
+                ? withoutOldest().reachingBackTo(wallMillis)
+                : this;
+    }
+
+    Checkpoints withoutOldest() {
+        return new Checkpoints(List.copyOf(all.subList(1, all.size())));
+    }
+
+    long appliedBytes() {
+        return newest().appliedBytes() - oldest().appliedBytes();
+    }
+}

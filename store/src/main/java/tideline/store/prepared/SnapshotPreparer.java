@@ -1,0 +1,244 @@
+package tideline.store.prepared;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.store.PreparedSnapshot;
+import tideline.store.snapshot.CostEstimator;
+import tideline.store.snapshot.CostEstimator.Estimate;
+import tideline.store.snapshot.RowSource;
+import tideline.store.snapshot.ShardMerger;
+
+/**
+ * Keeps a store's prepared snapshots up to date, in steps some minutes apart. Each step takes a checkpoint, adds a band of
+ * what was flushed since the last to every shard, and reads the stalest shards from the store again, which drops what
+ * has been replaced. Where that would not pay, it only takes the checkpoints. Whatever goes wrong, it discards the pages
+ * and starts again from the store.
+ *
+ * <p>{@link #open} and {@link #cancel} are for any thread, and the rest for one at a time.
+ */
+public final class SnapshotPreparer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotPreparer.class);
+
+    /** A receiver takes the pages of only so many steps. */
+    private static final int MAX_STALE_STEPS = ShardMerger.MAX_PAGE_MAPS - 2;
+
+    private final Path folder;
+    private final Lineage lineage;
+    private final PreparationSource store;
+    private final PreparationPolicy policy;
+    private final FlushSpool spool;
+    private final PublishedCatalog published;
+    private final CatalogBuilder builder;
+    private Checkpoints checkpoints;
+
+    /** What the store had counted at the newest checkpoint. */
+    private long checkpointBytes;
+
+    private int stepsUntilSample;
+
+    /**
+     * Takes up what is in the folder, if it fits the store. No flush may be running.
+     *
+     * @param onDamage asks for {@link #advance} to be called soon
+     */
+    public SnapshotPreparer(
+            Path folder,
+            Lineage lineage,
+            PreparationSource store,
+            PreparationPolicy policy,
+            long wallMillis,
+            Runnable onDamage) {
+        PageFiles files = new PageFiles(folder.resolve("pages"));
+        Index index = Index.load(folder)
+                .filter(saved -> new Coverage(lineage, store.flushed())
+                        .covers(saved.checkpoints().newest().map()))
+                .orElseGet(() -> new Index(Checkpoints.startingAt(store.flushed(), wallMillis), null));
+        this.folder = folder;
+        this.lineage = lineage;
+        this.store = store;
+        this.policy = policy;
+        this.spool = new FlushSpool(folder.resolve("flushes"));
+        this.published = new PublishedCatalog(files, onDamage);
+        this.builder = new CatalogBuilder(lineage, files, published, policy);
+        this.checkpoints = index.checkpoints();
+        published.set(index.catalog());
+        if (index.catalog() != null) {
+            spool.start(store.flushed());
+        }
+        store.spoolTo(spool);
+        this.checkpointBytes = store.appliedBytes() - spool.sizeBytes();
+    }
+
+    /** See {@link tideline.store.Store#preparedSnapshot}. */
+    public @Nullable PreparedSnapshot open(ClockMap base, byte[] fromKey) {
+        Catalog catalog = published.get();
+        return catalog == null || flushedSince(catalog, store.flushed()).isEmpty()
+                ? null
+                : published.open(new Coverage(lineage, base), fromKey).orElse(null);
+    }
+
+    /** Takes a step if one is due, which may take minutes. Throws nothing, since no failure here harms the store. */
+    public void advance(long wallMillis) {
+        try {
+            if (published.get() instanceof Catalog catalog) {
+                reasonToDiscard(catalog).ifPresent(this::discard);
+            }
+            if (published.hasDamage()
+                    || (isStepDue(wallMillis) && !store.flushed().equals(newestMap()))) {
+                step(wallMillis);
+                save();
+            }
+        } catch (RuntimeException e) {
+            if (!builder.isCancelled()) {
+                discard(e.toString());
+            }
+        }
+    }
+
+    public boolean isStepDue(long wallMillis) {
+        return spool.isCrowded()
+                || policy.isStepDue(
+                        store.appliedBytes() - checkpointBytes,
+                        wallMillis - checkpoints.newest().wallMillis(),
+                        store.storedBytes());
+    }
+
+    /**
+     * All that a step leaves behind once every shard has been read again, for a benchmark that hurries through the past.
+     *
+     * @param applied must be flushed before the next step
+     */
+    public void takeCheckpoint(ClockMap applied, long wallMillis) {
+        if (!new Coverage(lineage, applied).covers(newestMap())) {
+            throw new IllegalStateException("a checkpoint lacks writes that the one before it had");
+        }
+        if (!applied.equals(newestMap())) {
+            long bytes = store.appliedBytes() - checkpointBytes;
+            checkpointBytes += bytes;
+            checkpoints =
+                    checkpoints.adding(applied, bytes, wallMillis).reachingBackTo(wallMillis - policy.reachMillis());
+        }
+    }
+
+    /** Makes a step that is running end soon, and lose its work. */
+    public void cancel() {
+        builder.cancel();
+    }
+
+    /** No step may be running. */
+    @Override
+    public void close() {
+        builder.close();
+    }
+
+    private void step(long wallMillis) {
+        try (RowSource rows = store.flushedRows()) {
+            takeCheckpoint(rows.applied(), wallMillis);
+            if (published.get() instanceof Catalog catalog) {
+                if (isSampleDue() && !policy.isEnoughOverwritten(checkpoints, sampleWithinLimit(rows), true)) {
+                    discard("little is overwritten");
+                } else {
+                    builder.refresh(
+                            rows,
+                            checkpoints,
+                            flushedSince(catalog, rows.applied()).orElseThrow());
+                }
+                return;
+            }
+            if (!isWorthStarting(rows)) {
+                return;
+            }
+        }
+        build(wallMillis);
+    }
+
+    private void build(long wallMillis) {
+        spool.start(store.flushed());
+        // A flush that began before the spool did must be part of what is read.
+        store.flush();
+        try (RowSource rows = store.flushedRows()) {
+            takeCheckpoint(rows.applied(), wallMillis);
+            LOG.info("preparing snapshots ahead");
+            builder.build(rows, checkpoints, store.storedBytes());
+        }
+    }
+
+    private boolean isWorthStarting(RowSource rows) {
+        if (!policy.couldMatter(checkpoints, store.storedBytes()) || builder.isOverdrawn() || !isSampleDue()) {
+            return false;
+        }
+        Estimate surviving = sampleWithinLimit(rows);
+        return policy.isEnoughOverwritten(checkpoints, surviving, false)
+                && policy.hasRoomToStart(freeBytes(), surviving);
+    }
+
+    private boolean isSampleDue() {
+        stepsUntilSample = Math.floorMod(stepsUntilSample - 1, policy.stepsPerSample());
+        return stepsUntilSample == policy.stepsPerSample() - 1;
+    }
+
+    /** Of all that the checkpoints span, once the oldest that would take too much of the disk are given up. */
+    private Estimate sampleWithinLimit(RowSource rows) {
+        while (true) {
+            Coverage oldest = new Coverage(lineage, checkpoints.oldest().map());
+            Estimate surviving = CostEstimator.estimate(rows, oldest, policy.pageBytes());
+            if (surviving.packedBytes() <= PreparationPolicy.MAX_BYTES) {
+                return surviving;
+            }
+            checkpoints = checkpoints.withoutOldest();
+        }
+    }
+
+    private Optional<String> reasonToDiscard(Catalog catalog) {
+        if (flushedSince(catalog, store.flushed()).isEmpty()) {
+            return Optional.of("the store has writes that were not spooled");
+        }
+        if (catalog.staleSteps() >= MAX_STALE_STEPS) {
+            return Optional.of("writes come faster than they can be prepared");
+        }
+        return policy.hasRoomToGoOn(freeBytes()) ? Optional.empty() : Optional.of("the disk is nearly full");
+    }
+
+    private void discard(String reason) {
+        LOG.warn("discarding the prepared snapshots: {}", reason);
+        published.set(null);
+        stepsUntilSample = 0;
+        try {
+            spool.stop();
+            published.deleteUnusedFiles();
+            save();
+        } catch (RuntimeException e) {
+            LOG.warn("could not tidy {}: {}", folder, e.toString());
+        }
+    }
+
+    private void save() {
+        Catalog catalog = published.get();
+        new Index(checkpoints, catalog).save(folder);
+        if (catalog == null) {
+            spool.stop();
+        } else {
+            spool.forget(catalog.through().map());
+        }
+        published.deleteUnusedFiles();
+    }
+
+    private Optional<List<Path>> flushedSince(Catalog catalog, ClockMap flushed) {
+        return spool.between(catalog.through().map(), flushed);
+    }
+
+    private ClockMap newestMap() {
+        return checkpoints.newest().map();
+    }
+
+    private long freeBytes() {
+        return Folders.create(folder).toFile().getUsableSpace();
+    }
+}

@@ -1,0 +1,120 @@
+package tideline.store.snapshot;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.MalformedException;
+import tideline.record.merge.Heads;
+import tideline.record.merge.PageReader;
+import tideline.store.rocks.Staging;
+import tideline.store.run.Cursor;
+import tideline.store.run.MergedCursor;
+
+/**
+ * Takes the pages of a prepared snapshot, and has other cores merge each shard's into a staged file. The pages were
+ * packed at different times, so each names the map that numbers its clocks, and those maps are sent ahead of them.
+ */
+public final class ShardMerger {
+    public static final int MAX_PAGE_MAPS = 64;
+    private static final int MAX_WAITING_PAGES = 256;
+
+    /** Pages take about this many times their size once they are open. */
+    private static final int EXPANSION = 4;
+
+    private record Page(Heads heads, byte[] packed, int number) {}
+
+    private final Supplier<Coverage> claimed;
+    private final Staging staging;
+    private final TableJobs jobs;
+    private final long mergeBytes;
+    private final Map<Long, Heads> headsByNumber = new HashMap<>();
+    private final List<Page> waiting = new ArrayList<>();
+    private long waitingBytes;
+    private int pages;
+
+    /**
+     * @param claimed makes a coverage of the snapshot's map
+     * @param mergeBytes how much of the heap one merge may take
+     */
+    ShardMerger(Supplier<Coverage> claimed, Staging staging, TableJobs jobs, long mergeBytes) {
+        this.claimed = claimed;
+        this.staging = staging;
+        this.jobs = jobs;
+        this.mergeBytes = mergeBytes;
+    }
+
+    public static byte[] pageMapPayload(long number, ClockMap map) {
+        ByteWriter out = new ByteWriter().varLong(number);
+        map.writeTo(out);
+        return out.toBytes();
+    }
+
+    public static byte[] pagePayload(long mapNumber, byte[] packed) {
+        return new ByteWriter(packed.length + Long.BYTES)
+                .varLong(mapNumber)
+                .raw(packed)
+                .toBytes();
+    }
+
+    void addPageMap(byte[] payload) {
+        ByteReader in = new ByteReader(payload);
+        long number = in.varLong();
+        ClockMap map = ClockMap.readFrom(in);
+        in.expectEnd();
+        // A page's reader takes the word of its map for which writes the snapshot has.
+        MalformedException.unless(claimed.get().covers(map), "a page's map is beyond the snapshot's");
+        MalformedException.unless(
+                headsByNumber.put(number, new Heads(map)) == null && headsByNumber.size() <= MAX_PAGE_MAPS,
+                "too many maps");
+    }
+
+    void addPage(byte[] payload, long snapshot, long highestStamp) {
+        ByteReader in = new ByteReader(payload);
+        Heads heads = headsByNumber.get(in.varLong());
+        if (heads == null) {
+            throw new MalformedException("a page's map is unknown");
+        }
+        waiting.add(new Page(heads, in.raw(in.remaining()), pages++));
+        waitingBytes += payload.length;
+        if (EXPANSION * waitingBytes >= mergeBytes || waiting.size() >= MAX_WAITING_PAGES) {
+            startFile(snapshot, highestStamp);
+        }
+    }
+
+    /** Has the pages so far merged. */
+    void startFile(long snapshot, long highestStamp) {
+        List<Page> taken = List.copyOf(waiting);
+        waiting.clear();
+        waitingBytes = 0;
+        jobs.start(() -> merge(taken, snapshot, highestStamp));
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** Pages that do not fit the heap together make several files, and the merge operator finishes the job. */
+    private void merge(List<Page> taken, long snapshot, long highestStamp) {
+        Coverage coverage = claimed.get();
+        List<Cursor> open = new ArrayList<>();
+        long heapBytes = 0;
+        for (Page page : taken) {
+            PageReader reader = new PageReader(page.packed(), page.heads(), coverage, highestStamp);
+            open.add(new CheckedRows(List.of(reader).iterator()));
+            heapBytes += reader.heapBytes();
+            if (heapBytes >= mergeBytes || page.equals(taken.getLast())) {
+                // It says which pages, since a restart with another heap divides them differently.
+                String name = "%016x-%d-to-%d".formatted(snapshot, page.number() + 1 - open.size(), page.number());
+                staging.writeCached(name, () -> new MergedCursor(open));
+                open.clear();
+                heapBytes = 0;
+            }
+        }
+    }
+}
