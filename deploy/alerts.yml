@@ -82,6 +82,31 @@ groups:
         annotations:
           summary: "An upgrade of the depots was left unfinished; see 'Rolling upgrades'."
 
+      - alert: TidelineReplicasDiffer
+        expr: increase(tideline_divergences_total[1d]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} and a peer hold the same writes, and show different records; see 'Replicas that differ'."
+
+      - alert: TidelineDiskReturnedBadData
+        expr: increase(tideline_scrub_log_faults_total[1d]) > 0 or max_over_time(tideline_salvage[1d]) == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data, and mends itself. Replace its disk."
+
+      - alert: TidelineDamageNotMended
+        expr: tideline_store_damaged == 1 or tideline_salvage == 1
+        for: 1h
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} needs a peer that holds its writes; see 'When something is wrong'."
+
+      - alert: TidelineScrubBehind
+        expr: time() - tideline_scrub_completed_seconds > 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not read all of its store for a week. Raise its scrub-rate."
+
       - alert: TidelineClockAhead
         expr: max(tideline_stamps_ahead_seconds) > 60
         for: 5m

@@ -27,7 +27,7 @@ useless when the peer is gone. And when `log/` had been deleted, the store, thou
 log named its writes. Keeping every store would leave a 30 GB replica on a 60 GB disk unable to mend, so a large one now goes when a linked peer holds its writes.
 
 **Not done.** Stranded writes are not made again automatically: with new stamps they would overwrite whatever was edited since.
-Nothing scrubs the disk in the background, so damage waits until it is read.
+Damage that nobody reads is [the scrub's](rot.md).
 
 **What the tests found.**
 - One bit in RocksDB's manifest made `open` spin for ever. We had assumed that checksums there meant an error.

@@ -16,8 +16,8 @@ final class Appender implements AutoCloseable {
     private final Lineage lineage;
     private final LogLimits limits;
     private final Catalog catalog;
-    private final LineageFile lineageFile;
     private final RecentBlocks recent;
+    private volatile LineageFile lineageFile;
     private CommitFile openFile;
     private Coverage logged;
     private @Nullable RuntimeException poison;
@@ -61,6 +61,19 @@ final class Appender implements AutoCloseable {
         guarded(lineageFile::save);
     }
 
+    /** From any thread. */
+    boolean isLineageSound() {
+        return lineageFile.isSound(disk);
+    }
+
+    void rewriteLineage() {
+        guarded(() -> {
+            LineageFile damaged = lineageFile;
+            lineageFile = LineageFile.create(disk, lineage);
+            damaged.close();
+        });
+    }
+
     /** Seals the open segment, and starts one whose checkpoint also holds {@code installed}. */
     void seal(ClockMap installed) {
         guarded(() -> startSegment(installed));
@@ -69,7 +82,7 @@ final class Appender implements AutoCloseable {
 
     @Override
     public void close() {
-        try (lineageFile;
+        try (LineageFile _ = lineageFile;
                 CommitFile last = openFile) {
             if (poison == null) {
                 last.trim();

@@ -50,9 +50,7 @@ public final class ByteRepair {
     }
 
     private long firstUnreadable(long from) {
-        FrameReader frames = new FrameReader(file, salt, from);
-        while (frames.offset() < limit && frames.next() != null) {}
-        return frames.offset();
+        return new FrameReader(file, salt, from).skipTo(limit);
     }
 
     private boolean mendFrameAt(long offset) {

@@ -60,6 +60,12 @@ final class FrameReader {
         return new Frame(header.kind(), header.syncedThrough(), payload);
     }
 
+    /** Checks frames up to an offset. Returns where it stopped, which is short of that if one is unreadable. */
+    long skipTo(long limit) {
+        while (offset < limit && next() != null) {}
+        return offset;
+    }
+
     /** The next sound frame, however much damage lies before it, or null at the end of the file. */
     @Nullable
     Frame search() {

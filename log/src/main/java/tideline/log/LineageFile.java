@@ -8,6 +8,7 @@ import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.record.DiskFullException;
 
 /**
  * The lineage on disk, which outlives the blocks that brought it. It may lag behind the open segment, whose blocks
@@ -23,18 +24,33 @@ final class LineageFile implements AutoCloseable {
     private final CommitFile file;
     private final Lineage lineage;
     private int savedClocks;
+    private volatile long savedBytes;
 
     private LineageFile(CommitFile file, Lineage lineage, int savedClocks) {
         this.file = file;
         this.lineage = lineage;
         this.savedClocks = savedClocks;
+        this.savedBytes = file.end();
     }
 
-    static void create(Disk disk, Lineage lineage) {
+    /** Replaces any that is there, at one instant. */
+    static LineageFile create(Disk disk, Lineage lineage) {
+        String draft = NAME + Disk.DRAFT;
         byte[] head = CommitFile.headed(SALT, NOTHING).toBytes();
-        disk.replace(NAME, head);
-        try (var created = new LineageFile(new CommitFile(disk.open(NAME), SALT, head.length), lineage, 0)) {
+        Disk.File file = disk.open(draft);
+        var created = new LineageFile(new CommitFile(file, SALT, head.length), lineage, 0);
+        try {
+            file.truncate(0);
+            file.write(0, head);
+            file.sync();
             created.save();
+            disk.rename(draft, NAME);
+            disk.syncFolder();
+            return created;
+        } catch (DiskFullException full) {
+            file.close();
+            disk.delete(draft);
+            throw full;
         }
     }
 
@@ -55,7 +71,16 @@ final class LineageFile implements AutoCloseable {
             int upTo = Math.min(known, savedClocks + CLOCKS_PER_COMMIT);
             file.commit(List.of(encode(savedClocks, upTo)), NOTHING);
             savedClocks = upTo;
+            savedBytes = file.end();
             file.trim();
+        }
+    }
+
+    /** Whether all that has been saved can be read back. From any thread. */
+    boolean isSound(Disk disk) {
+        long end = savedBytes;
+        try (Disk.File reading = disk.openToRead(NAME)) {
+            return reading != null && new FrameReader(reading, SALT, 0).skipTo(end) >= end;
         }
     }
 

@@ -3,6 +3,7 @@ package tideline.log;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -129,6 +130,33 @@ public final class Log implements AutoCloseable {
     public boolean repair(Read.Damaged damage) {
         Segment segment = catalog.index().holding(damage.through() - 1);
         return sealedFiles.repair(segment);
+    }
+
+    /**
+     * Reads the next sealed segment from the disk, and repairs it if it can. Null if there is none. On the repacking
+     * thread.
+     *
+     * @param segment the number of the last that was checked, or 0
+     */
+    public @Nullable SegmentCheck checkSegmentAfter(long segment) {
+        Index index = catalog.index();
+        long next = Math.max(0, segment + 1 - index.first().number());
+        return next < index.sealed().size() ? sealedFiles.check(index.sealed().get((int) next)) : null;
+    }
+
+    /** Reads the lineage's file. Damage there would otherwise be met at the next start, and cost the log and the store. */
+    public boolean isLineageSound() {
+        return appender.isLineageSound();
+    }
+
+    /** Replaces the lineage's file with what is in memory. False if there is no room. On the appending thread. */
+    public boolean rewriteLineage() {
+        try {
+            appender.rewriteLineage();
+            return true;
+        } catch (DiskFullException _) {
+            return false;
+        }
     }
 
     /**

@@ -64,7 +64,7 @@ final class Recovery {
 
     private SegmentName create() {
         if (!disk.list().contains(LineageFile.NAME)) {
-            LineageFile.create(disk, new Lineage());
+            LineageFile.create(disk, new Lineage()).close();
         }
         SegmentName name = SegmentName.raw(1);
         disk.replace(

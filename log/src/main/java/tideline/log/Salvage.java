@@ -93,7 +93,7 @@ public final class Salvage {
         } catch (MalformedException _) {
             // Parents come first, so the clocks before the damage stand by themselves. Peers know the rest.
         }
-        LineageFile.create(successor, lineage);
+        LineageFile.create(successor, lineage).close();
     }
 
     /** Every readable block with a write that is not held, whether or not it could follow on. */

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ByteWriter;
 import tideline.clock.MalformedException;
+import tideline.log.SegmentCheck.Condition;
 import tideline.record.DiskFullException;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 
 /** Repacks, repairs and deletes the files of segments. One thread may repack and repair while another deletes. */
 final class SealedFiles {
@@ -63,6 +65,43 @@ final class SealedFiles {
         try {
             return !blocksOf(segment).isEmpty();
         } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    SegmentCheck check(Segment segment) {
+        Condition condition = Condition.SOUND;
+        if (!isSound(segment) && restoreHead(segment)) {
+            // Once the head is back, a segment with no writes is whole.
+            condition = segment.isEmpty() || repair(segment) ? Condition.REPAIRED : Condition.DAMAGED;
+        }
+        return new SegmentCheck(segment.number(), segment.end(), segment.sizeBytes(), condition);
+    }
+
+    private boolean isSound(Segment segment) {
+        try (Disk.File file = disk.openToRead(segment.name().file())) {
+            return file != null
+                    && new FrameReader(file, segment.number(), 0).next() != null
+                    && Blocks.writeCount(blocksOf(segment)) == segment.end() - segment.start();
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    /** The index has a copy of each head. False if the segment was not damaged but has been dropped, or there is no room. */
+    private synchronized boolean restoreHead(Segment segment) {
+        if (segment.number() < catalog.index().first().number()) {
+            return false;
+        }
+        try (Disk.File file = disk.open(segment.name().file())) {
+            file.write(
+                    0,
+                    CommitFile.headed(segment.number(), segment.head().toBytes())
+                            .toBytes());
+            file.sync();
+            disk.syncFolder();
+            return true;
+        } catch (DiskFullException _) {
             return false;
         }
     }

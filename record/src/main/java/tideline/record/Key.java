@@ -1,9 +1,18 @@
 package tideline.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Comparator;
+
 /** Where a record is found. */
 public record Key(String collection, String id) {
     public static final int MAX_COLLECTION_BYTES = 64;
     public static final int MAX_ID_BYTES = 256;
+
+    /** The order of scans and exports: by collection, and then by the bytes of the id. */
+    public static final Comparator<Key> ORDER = Comparator.comparing(Key::collection)
+            .thenComparing(key -> key.id().getBytes(UTF_8), Arrays::compareUnsigned);
 
     /** Whether a name matches {@code [a-z][a-z0-9_-]{0,63}}. */
     public static boolean isCollection(String name) {

@@ -228,7 +228,11 @@ public final class Server implements AutoCloseable {
 
     private Metrics.Vitals vitals() {
         return new Metrics.Vitals(
-                http.connectionCount(), network.refusals(), network.warning(), guard.certificateExpiry());
+                http.connectionCount(),
+                network.refusals(),
+                network.warning(),
+                !folder.quarantine().isEmpty(),
+                guard.certificateExpiry());
     }
 
     private interface Binder {

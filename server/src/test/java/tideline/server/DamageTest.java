@@ -87,7 +87,7 @@ class DamageTest {
     void aStoreThatAReadFindsDamagedIsRebuiltFromAPeerAndKeepsItsUnsentWrites() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             String before = sendSomeAndKeepSome(depot, 40, 20_000);
-            spoil(largestTable(), 1);
+            spoil(largestTable(file("store")), 1);
             assertMendsTo(before, depot);
         }
     }
@@ -187,15 +187,15 @@ class DamageTest {
         Trees.delete(file("store"));
     }
 
-    private Path largestTable() throws IOException {
-        return Trees.children(file("store")).stream()
+    static Path largestTable(Path store) throws IOException {
+        return Trees.children(store).stream()
                 .filter(path -> path.toString().endsWith(".sst"))
                 .max(Comparator.comparingLong(path -> path.toFile().length()))
                 .orElseThrow();
     }
 
     /** Inverts some bytes in the middle. */
-    private static void spoil(Path file, int byteCount) throws IOException {
+    static void spoil(Path file, int byteCount) throws IOException {
         try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
             ByteBuffer bytes = ByteBuffer.allocate(byteCount);
             channel.read(bytes, channel.size() / 2);

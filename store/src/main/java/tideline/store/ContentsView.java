@@ -9,7 +9,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
-import tideline.record.Merged;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.RecordState;
 import tideline.record.merge.StoredRecord;
@@ -169,8 +168,8 @@ final class ContentsView implements RowSource {
         }
 
         @Override
-        public @Nullable Merged record() {
-            return row().state().visible(key());
+        public StoredRecord stored() {
+            return row().state();
         }
 
         @Override

@@ -3,6 +3,7 @@ package tideline.store;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.merge.StoredRecord;
 
 /**
  * Walks some of a {@link View}'s keys in order, starting before the first. It stops at deleted records too: there may
@@ -14,9 +15,13 @@ public interface RecordCursor extends AutoCloseable {
 
     Key key();
 
+    /** The entries at this key, which can be read until the next step. */
+    StoredRecord stored();
+
     /** The record at this key, or null if it has been deleted. */
-    @Nullable
-    Merged record();
+    default @Nullable Merged record() {
+        return stored().visible(key());
+    }
 
     /** Steps to the next record that exists, however far that is. Null at the end. */
     default @Nullable Merged nextRecord() {

@@ -1,6 +1,7 @@
 package tideline.sync;
 
 import tideline.clock.Verdict;
+import tideline.sync.wire.KeyInterval;
 import tideline.sync.wire.Plan;
 
 /** Something that an operator would want a line in the log for. */
@@ -44,6 +45,15 @@ public sealed interface Event {
     /** @param complete false if some writes in a log that was set aside depend on others that nobody has sent */
     record Salvaged(boolean complete) implements Event {}
 
+    /** @param rewritten false if there was no room to */
+    record LineageDamaged(boolean rewritten) implements Event {}
+
+    /** The scrub has found damage, and the store cannot be replaced until a peer that holds its writes is linked. */
+    record StoreDamaged(String problem) implements Event {}
+
+    /** The two replicas hold the same writes to some record among these keys, and show it differently. */
+    record Diverged(String peer, KeyInterval keys) implements Event {}
+
     record DiskFull(boolean full) implements Event {}
 
     /** Writes are arriving with stamps from the future, so some replica's wall clock is wrong. */
@@ -77,6 +87,13 @@ public sealed interface Event {
                 complete
                         ? "every write that could be read from the damaged log is back"
                         : "some writes in the damaged log wait for one that no peer has sent; see 'tideline salvage'";
+            case LineageDamaged(var rewritten) ->
+                "the lineage's file was damaged, and %s; check the disk"
+                        .formatted(rewritten ? "is rewritten" : "there is no room to rewrite it");
+            case StoreDamaged(var problem) ->
+                problem + "; it will be replaced once a peer that can refill it is linked";
+            case Diverged(var peer, var keys) ->
+                "records differ between here and %s, among the keys %s".formatted(peer, keys.describe());
             case DiskFull(var full) -> full ? "the disk is full: refusing writes" : "the disk has room again";
             case StampsAhead(var peer, var millis) ->
                 "writes from %s are stamped %d s ahead of this wall clock".formatted(peer, millis / 1000);

@@ -30,6 +30,7 @@ import tideline.sync.local.Waiters;
 import tideline.sync.receive.Installation;
 import tideline.sync.receive.Sink;
 import tideline.sync.receive.Turn;
+import tideline.sync.scrub.Scrubber;
 import tideline.sync.send.Source;
 
 /**
@@ -56,6 +57,7 @@ public final class Replica {
     private final Salvager salvager;
     private final Standing standing;
     private final MemoKeeper memoKeeper;
+    private final Scrubber scrubber;
     private final Links links;
     private boolean running;
     private boolean settling;
@@ -78,10 +80,12 @@ public final class Replica {
         memoKeeper = new MemoKeeper(context, memo, this::memo);
         readable = new Held(storage.lineage(), shown::map);
         Held logged = new Held(storage.lineage(), context::newest);
+        scrubber = new Scrubber(context, source.upkeep());
         links = new Links(
                 new Parts(context, host.random().nextLong(), fleet, source, sink, logged, readable),
                 standing,
-                memoKeeper);
+                memoKeeper,
+                scrubber);
         settledMillis = context.nowMillis();
     }
 
@@ -165,6 +169,7 @@ public final class Replica {
                         extent.sizeBytes(),
                         ageSeconds,
                         source.leases().all().size()),
+                scrubber.describe(),
                 links.describe(),
                 links.describeAbsent());
     }
@@ -187,6 +192,7 @@ public final class Replica {
             source.snapshots().tick(sink.committer().isDiskFull());
             sink.installation().tick(sink.turn());
             salvager.tick(!standing.awaitsDepot());
+            scrubber.tick(state(), links);
             settle();
             memoKeeper.saveIfDue();
         }
@@ -209,6 +215,7 @@ public final class Replica {
             sink.committer().commitNext();
             sink.installation().advance(links);
             links.settle();
+            scrubber.advance(state(), links);
             if (standing.needsRestoring() != memoKeeper.stillSaysRestoring()) {
                 memoKeeper.saveIfDue();
             }

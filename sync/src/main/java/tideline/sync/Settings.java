@@ -40,6 +40,10 @@ public record Settings(
         return new Settings(name, role, address, peers, fleet, mode, tuning, linkVersion, minPeerVersion);
     }
 
+    public Settings withTuning(Tuning other) {
+        return new Settings(name, role, address, peers, fleet, catchUp, other, linkVersion, minPeerVersion);
+    }
+
     public Settings withLinkVersion(int version) {
         return new Settings(name, role, address, peers, fleet, catchUp, tuning, version, minPeerVersion);
     }

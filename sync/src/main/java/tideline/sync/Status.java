@@ -2,6 +2,7 @@ package tideline.sync;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
 
 /**
  * A replica's account of itself, for operators.
@@ -29,6 +30,7 @@ public record Status(
         Received received,
         Sent sent,
         LogSize log,
+        Scrub scrub,
         List<Link> links,
         List<Absent> absent) {
 
@@ -45,6 +47,32 @@ public record Status(
             long deltas, long snapshots, long resumedSnapshots, long brokenLeases, long writes, long bytes) {}
 
     public record LogSize(long writes, long bytes, long oldestAgeSeconds, int leases) {}
+
+    /**
+     * What the search for rot has found. The totals are for this process.
+     *
+     * @param completedMillis the wall time at which it last reached the end of the store, or null if never yet
+     * @param logFaults damaged files of the log, whether repaired or dropped
+     * @param storeDamaged whether the store is waiting to be replaced
+     * @param comparedRecords at this replica's request
+     */
+    public record Scrub(
+            long bytes,
+            @Nullable Long completedMillis,
+            long logFaults,
+            boolean storeDamaged,
+            long comparedRecords,
+            long divergences,
+            @Nullable Divergence lastDivergence) {}
+
+    /**
+     * Keys among which this replica and a peer show some record differently. Null stands for an end of the store.
+     *
+     * @param after exclusive
+     * @param through inclusive
+     */
+    public record Divergence(
+            String peer, @Nullable Key after, @Nullable Key through, long foundMillis) {}
 
     /**
      * A link that is up, or a configured peer that has none. The unprefixed figures are for what this replica receives.

@@ -11,6 +11,7 @@ package tideline.sync;
  * @param exactStreams with more trains than this, a depot stops cutting each train's own writes out of shared blocks
  * @param fanOut a depot's children in the tree
  * @param longestDeltaMillis a delta that the link would take longer than this to carry may be compacted
+ * @param scrubBytesPerSecond how fast the log and the store are searched for rot, in steps of {@code readBytes}; 0 for never
  */
 public record Tuning(
         long liveWrites,
@@ -20,11 +21,33 @@ public record Tuning(
         int snapshotSlots,
         int exactStreams,
         int fanOut,
-        long longestDeltaMillis) {
-    public static final Tuning DEFAULT = new Tuning(100_000, 1 << 20, 256 << 10, 48, 16, 8, 4, 45_000);
+        long longestDeltaMillis,
+        long scrubBytesPerSecond) {
+    public static final Tuning DEFAULT = new Tuning(100_000, 1 << 20, 256 << 10, 48, 16, 8, 4, 45_000, 2 << 20);
 
     public Tuning withLongestDelta(long millis) {
         return new Tuning(
-                liveWrites, readBytes, minWindowBytes, deltaSlots, snapshotSlots, exactStreams, fanOut, millis);
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                deltaSlots,
+                snapshotSlots,
+                exactStreams,
+                fanOut,
+                millis,
+                scrubBytesPerSecond);
+    }
+
+    public Tuning withScrubRate(long bytesPerSecond) {
+        return new Tuning(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                deltaSlots,
+                snapshotSlots,
+                exactStreams,
+                fanOut,
+                longestDeltaMillis,
+                bytesPerSecond);
     }
 }

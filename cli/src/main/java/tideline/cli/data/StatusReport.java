@@ -66,6 +66,12 @@ final class StatusReport {
         if (status.path("network_warning").isTextual()) {
             warnings.add(line("WARNING", text(status, "network_warning")));
         }
+        if (status.at("/scrub/store_damaged").asBoolean()) {
+            warnings.add(line("WARNING", "the store is damaged, and waits for a peer that can refill it"));
+        }
+        if (status.at("/scrub/last_divergence/peer").textValue() instanceof String peer) {
+            warnings.add(line("WARNING", "some records were found to differ between here and " + peer));
+        }
         long aheadMillis = number(status, "stamps_ahead_millis");
         if (aheadMillis > CLOCK_TOLERANCE_MILLIS) {
             warnings.add(line("WARNING", "some replica's clock is " + Text.duration(aheadMillis / 1000) + " ahead"));

@@ -25,6 +25,7 @@ import tideline.server.net.Address;
 import tideline.sync.CatchUpMode;
 import tideline.sync.Role;
 import tideline.sync.Settings;
+import tideline.sync.Tuning;
 import tideline.sync.wire.Versions;
 
 /** {@code tideline serve}. */
@@ -88,6 +89,9 @@ public final class ServeCommand implements Callable<Integer> {
                     "auto lets a long gap come compacted over a slow link; exact gets every write that a log still has (default: auto for a train, exact for a depot).")
     @Nullable
     CatchUpMode catchUp;
+
+    @Option(names = "--scrub-rate", paramLabel = "SIZE", description = "Read each second to find rot (default: 2M).")
+    String scrubRate = "2M";
 
     @Option(names = "--tls", paramLabel = "CERT_DIR", description = "Mutual TLS on links; see `tideline certs`.")
     @Nullable
@@ -184,7 +188,8 @@ public final class ServeCommand implements Callable<Integer> {
                                 .distinct()
                                 .toList(),
                         fleet == null ? null : parse("--fleet", fleet, text -> Names.require("fleet", text)))
-                .withMinPeerVersion(minPeerVersion);
+                .withMinPeerVersion(minPeerVersion)
+                .withTuning(Tuning.DEFAULT.withScrubRate(parse("--scrub-rate", scrubRate, Units::bytes)));
     }
 
     private <T> T parse(String flag, String text, Function<String, T> parser) {

@@ -11,6 +11,7 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
 import tideline.store.RecordCursor;
 import tideline.store.View;
 
@@ -83,8 +84,8 @@ record Contents(SortedMap<Key, RecordState> records, ClockMap applied, long high
         }
 
         @Override
-        public @Nullable Merged record() {
-            return view.get(key());
+        public StoredRecord stored() {
+            return view.find(key());
         }
 
         @Override

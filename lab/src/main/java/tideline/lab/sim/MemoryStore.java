@@ -160,6 +160,13 @@ final class MemoryStore implements Store {
     @Override
     public void close() {}
 
+    /** Replaces a record behind the replica's back, as a bug would. */
+    void plant(Key key, RecordState wrong) {
+        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        records.put(key, wrong);
+        shown = new Contents(records, shown.applied(), shown.highestStamp(), shown.writes());
+    }
+
     /** Fails unless the records are what the writes shown add up to, by whatever way they came. */
     void requireSound() {
         Violation.unless(

@@ -10,7 +10,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tideline.log.LogLimits;
 import tideline.sync.CatchUpMode;
+import tideline.sync.Event;
 import tideline.sync.Tuning;
+import tideline.sync.wire.Message;
 import tideline.sync.wire.Versions;
 
 /**
@@ -52,6 +54,7 @@ final class RandomRun {
 
     private void run() {
         buildFleet();
+        watchForRot();
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 .toList();
@@ -75,15 +78,17 @@ final class RandomRun {
 
     private void buildFleet() {
         fleet.network().setUsualRoute(new Route(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
+        int readBytes = oneOf(100, 1 << 20);
         fleet.tune(new Tuning(
                 oneOf(2, 20, 1000),
-                oneOf(100, 1 << 20),
+                readBytes,
                 oneOf(64, 1 << 16),
                 isCrowded ? 1 : oneOf(1, 8),
                 isCrowded ? 1 : oneOf(1, 8),
                 oneOf(0, 8),
                 oneOf(1, 2, 4),
-                oneOf(0, 0, 45_000)));
+                oneOf(0, 0, 45_000),
+                (long) readBytes * oneOf(0, 4, 16)));
         fleet.prepareSnapshots(random.nextBoolean());
         if (random.nextBoolean()) {
             fleet.name("railway");
@@ -108,6 +113,23 @@ final class RandomRun {
             chooseNextMachine();
             describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
+    }
+
+    /** No fault here damages a file or a record, so every alarm is a false one. */
+    private void watchForRot() {
+        fleet.listen((machine, event) -> Violation.unless(
+                !(event instanceof Event.Diverged
+                        || event instanceof Event.LogDamaged
+                        || event instanceof Event.LineageDamaged),
+                "a false alarm from %s: %s",
+                machine,
+                event));
+        fleet.network().eavesdrop((_, _, message) -> {
+            if (message instanceof Message.RangeDigest digest
+                    && !digest.changed().isEmpty()) {
+                fleet.tally().count(Milestone.COMPARED_AMID_WRITES);
+            }
+        });
     }
 
     private static List<String> peersOf(int depot, List<String> depots, Topology topology) {

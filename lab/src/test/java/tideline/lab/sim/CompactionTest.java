@@ -38,7 +38,7 @@ class CompactionTest extends Script {
     @BeforeEach
     void keepLogsForLong() {
         fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
-        fleet.tune(new Tuning(10, 500, 500, 1, 1, 8, 2, 10_000));
+        fleet.tune(new Tuning(10, 500, 500, 1, 1, 8, 2, 10_000, 0));
     }
 
     @RepeatedTest(SEEDS)

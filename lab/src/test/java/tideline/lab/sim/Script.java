@@ -51,7 +51,7 @@ abstract class Script {
         writeInterval = ofMillis(250);
         fleet = new Fleet(seed);
         fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
-        fleet.tune(new Tuning(10, 500, 500, 1, 1, 8, 2, 45_000));
+        fleet.tune(new Tuning(10, 500, 500, 1, 1, 8, 2, 45_000, 0));
         fleet.clients().use(60, 100);
         fleet.listen((_, event) -> events.add(event));
         writeAndWait();

@@ -54,6 +54,21 @@ public final class LargeRecord implements StoredRecord {
         return StreamedValues.merge(this, key);
     }
 
+    @Override
+    public boolean isWithin(Horizon writes) {
+        return new EntryStream(sources, writes).next() == null;
+    }
+
+    @Override
+    public long readThrough() {
+        for (EntrySource source : sources) {
+            for (long position = 0; position < source.sizeBytes(); ) {
+                position += source.from(position).remaining();
+            }
+        }
+        return sizeBytes();
+    }
+
     /** Free of all garbage, in a time that grows with the square of the number of windows. */
     public Reduction reduce() {
         return new Reduction(this, Integer.MAX_VALUE);

@@ -80,6 +80,21 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         return newest == null ? null : new Merged(key, newest.tag(), newest.stamp(), body, conflicts);
     }
 
+    @Override
+    public boolean isWithin(Horizon writes) {
+        for (EntryScanner entry = new EntryScanner(bytes, 0, bytes.length); entry.next(); ) {
+            if (!entry.isKnownTo(writes)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public long readThrough() {
+        return bytes.length;
+    }
+
     /** Whether one clock's writes brought all of it. */
     public boolean isAllBy(long clock) {
         for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {

@@ -20,6 +20,7 @@ public final class Metrics {
             int httpConnections,
             long refusedLinks,
             @Nullable String networkWarning,
+            boolean hasSalvage,
             @Nullable Instant certificateExpiry) {}
 
     private final Supplier<Vitals> vitals;
@@ -46,6 +47,7 @@ public final class Metrics {
         var out = new Exposition();
         health(status, out);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
+        scrub(status.scrub(), out);
         traffic(status, out);
         peers(status, out);
         versions(status, out);
@@ -72,6 +74,17 @@ public final class Metrics {
         out.gauge("log_bytes", "Size of the log.", log.bytes());
         out.gauge("log_oldest_age_seconds", "How far back the log goes.", log.oldestAgeSeconds());
         out.gauge("log_leases", "Catch-ups that are holding the log.", log.leases());
+    }
+
+    private static void scrub(Status.Scrub scrub, Exposition out) {
+        out.counter("scrub_bytes_total", "Bytes of log and store read in search of damage.", scrub.bytes());
+        if (scrub.completedMillis() instanceof Long millis) {
+            out.gauge("scrub_completed_seconds", "When the scrub last reached the end of the store.", millis / 1000);
+        }
+        out.counter("scrub_log_faults_total", "Files of the log that the scrub found damaged.", scrub.logFaults());
+        out.gauge("store_damaged", "1 while a damaged store waits to be replaced.", scrub.storeDamaged() ? 1 : 0);
+        out.counter("compared_records_total", "Records compared with a depot's.", scrub.comparedRecords());
+        out.counter("divergences_total", "Ranges in which records differed from a peer's.", scrub.divergences());
     }
 
     private static void traffic(Status status, Exposition out) {
@@ -140,6 +153,7 @@ public final class Metrics {
         out.gauge("http_connections", "Clients' open connections.", now.httpConnections());
         out.counter("refused_links_total", "Links that failed before their first frame.", now.refusedLinks());
         out.gauge("bbr_missing", "1 if this host keeps BBR from its links.", now.networkWarning() == null ? 0 : 1);
+        out.gauge("salvage", "1 while a damaged log or store is set aside.", now.hasSalvage() ? 1 : 0);
         if (now.certificateExpiry() instanceof Instant expiry) {
             out.gauge("certificate_expiry_seconds", "When this replica's certificate ends.", expiry.getEpochSecond());
         }

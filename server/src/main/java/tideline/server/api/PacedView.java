@@ -6,7 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
-import tideline.record.Merged;
 import tideline.record.merge.StoredRecord;
 import tideline.store.RecordCursor;
 import tideline.store.View;
@@ -102,8 +101,8 @@ final class PacedView implements View {
         }
 
         @Override
-        public @Nullable Merged record() {
-            return cursor.record();
+        public StoredRecord stored() {
+            return cursor.stored();
         }
 
         @Override

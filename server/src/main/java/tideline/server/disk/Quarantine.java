@@ -65,6 +65,10 @@ public final class Quarantine {
         }
     }
 
+    public boolean isEmpty() {
+        return !Files.exists(folder);
+    }
+
     /** Oldest first. */
     public List<Salvage> logs() throws IOException {
         return logDisks().stream().map(Salvage::new).toList();

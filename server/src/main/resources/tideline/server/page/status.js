@@ -71,6 +71,8 @@ function method(links) {
 function warnings(status) {
   return [
     status.disk_full && "The disk is full: writes are refused until there is room.",
+    status.scrub.store_damaged && "The store is damaged, and waits for a peer that can refill it.",
+    status.scrub.last_divergence && `Some records were found to differ between here and ${status.scrub.last_divergence.peer}.`,
     status.depot_cut_off && "The depot is itself cut off from the other depots.",
     status.network_warning && `Its ${status.network_warning}.`,
     status.stamps_ahead_millis > CLOCK_TOLERANCE_MILLIS &&

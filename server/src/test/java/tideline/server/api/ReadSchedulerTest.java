@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
-import tideline.record.Merged;
 import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
 import tideline.server.TestServer;
 import tideline.server.api.ReadScheduler.Reading;
 import tideline.server.http.BodyBudget;
@@ -199,8 +199,8 @@ class ReadSchedulerTest implements Handler {
         }
 
         @Override
-        public Merged record() {
-            return null;
+        public StoredRecord stored() {
+            return RecordState.EMPTY;
         }
 
         @Override

@@ -12,13 +12,16 @@ import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
 import tideline.sync.local.MemoKeeper;
 import tideline.sync.receive.Installation;
+import tideline.sync.scrub.Scrubber;
 import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Peer;
 
 /** All of a replica's links, and the decisions that need a view of them all. */
-public final class Links implements Installation.Barrier {
+public final class Links implements Installation.Barrier, Scrubber.Peers {
     private static final int MOST_LINKS = 8_192;
     private static final long SENT_ON_INTERVAL_MILLIS = 60_000;
 
@@ -26,6 +29,7 @@ public final class Links implements Installation.Barrier {
     private final Context context;
     private final Standing standing;
     private final MemoKeeper memo;
+    private final Scrubber scrubber;
     private final Dialler dialler;
     private final Tree tree;
     private final Herald herald;
@@ -38,11 +42,12 @@ public final class Links implements Installation.Barrier {
 
     private long maySendOnMillis;
 
-    public Links(Parts parts, Standing standing, MemoKeeper memo) {
+    public Links(Parts parts, Standing standing, MemoKeeper memo, Scrubber scrubber) {
         this.parts = parts;
         this.context = parts.context();
         this.standing = standing;
         this.memo = memo;
+        this.scrubber = scrubber;
         dialler = new Dialler(context, this);
         tree = new Tree(context);
         absences = new Absences(context);
@@ -102,6 +107,21 @@ public final class Links implements Installation.Barrier {
 
     public boolean isHeldByPeer(ClockMap writes) {
         return sessions.stream().anyMatch(session -> session.heldByPeer().covers(writes));
+    }
+
+    /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
+    @Override
+    public boolean isCutoffHeldByPeer() {
+        return isHeldByPeer(context.log().extent().oldest())
+                || sessions.stream().anyMatch(session -> session.outbound().isConfirmedPastCutoff());
+    }
+
+    @Override
+    public List<Peer> depots() {
+        return sessions.stream()
+                .filter(Session::isDepot)
+                .<Peer>map(Session::link)
+                .toList();
     }
 
     @Override
@@ -171,6 +191,7 @@ public final class Links implements Installation.Barrier {
         dialler.onClosed(link, reason);
         if (link.session() instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
+            scrubber.onLinkClosed(link);
             if (context.isDepot() && !isUp(link.name())) {
                 absences.left(link, undeliveredWrites);
             }
@@ -183,6 +204,10 @@ public final class Links implements Installation.Barrier {
     void reconsider() {
         publish();
         context.changed();
+    }
+
+    void onComparison(Link link, Comparison message) {
+        scrubber.on(link, message);
     }
 
     boolean isRestoring() {

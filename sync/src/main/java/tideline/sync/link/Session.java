@@ -14,6 +14,7 @@ import tideline.sync.send.Outbound;
 import tideline.sync.wire.Lack;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
@@ -94,6 +95,7 @@ final class Session implements Inbound.Link {
             case ToSource _ when dismissal != null -> {}
             case ToSource toSource -> outbound.on(toSource);
             case ToRequester toRequester -> inbound.on(toRequester);
+            case Comparison comparison -> links.onComparison(link, comparison);
             case Holding holding -> {
                 heard.on(holding);
                 credit(holding);

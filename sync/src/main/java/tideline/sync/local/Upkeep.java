@@ -73,7 +73,8 @@ public final class Upkeep {
         });
     }
 
-    private void discard(Read.Damaged damage, Runnable then) {
+    /** For damage that is beyond repair. */
+    public void discard(Read.Damaged damage, Runnable then) {
         context.log().discard(damage, this::isFlushed);
         if (context.log().extent().start() >= damage.through()) {
             then.run();

@@ -95,6 +95,11 @@ final class DeltaSender implements Transfer {
         loggedFromPeer += followsFeed ? 0 : writes;
     }
 
+    /** The peer holds all that the log has, or had, before this position. */
+    long confirmedThrough() {
+        return confirmedThrough;
+    }
+
     /** A heartbeat is about to name this position, and the peer must hear when it has all that comes before. */
     void announce(long logEnd) {
         announcedEnd = logEnd;

@@ -164,6 +164,13 @@ public final class Outbound {
         return method;
     }
 
+    /** Whether the peer has shown, by taking a delta this far, that it holds all that has left the log. */
+    public boolean isConfirmedPastCutoff() {
+        return method == CatchUpMethod.DELTA
+                && transfer instanceof DeltaSender delta
+                && delta.confirmedThrough() >= context.log().extent().start();
+    }
+
     public void noteLoggedFromPeer(long writes) {
         if (transfer instanceof DeltaSender delta) {
             delta.noteLoggedFromPeer(writes);

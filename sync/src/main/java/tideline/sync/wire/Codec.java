@@ -20,6 +20,7 @@ import tideline.sync.wire.Message.AncestryWanted;
 import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
@@ -161,6 +162,7 @@ public final class Codec {
                         .varLong(m.cost().sizeBytes())
                         .varLong(m.cost().makeMillis());
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
+            case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case End m -> out.oneByte('E').varLong(m.stream());
         }
         List<byte[]> parts = new ArrayList<>(payload);
@@ -196,6 +198,7 @@ public final class Codec {
             case 'd' -> new EstimateWanted(count(in), readMap(received.last, in));
             case 'e' -> new Estimate(count(in), new SnapshotCost(count(in), count(in)));
             case '.' -> new SnapshotSent(count(in));
+            case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'E' -> new End(count(in));
             default -> throw new MalformedException("unknown kind of message");
         };

@@ -1,10 +1,12 @@
 package tideline.sync.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
+import tideline.record.Key;
 import tideline.store.SnapshotCost;
 import tideline.sync.Role;
 import tideline.sync.State;
@@ -66,6 +68,25 @@ public sealed interface Message {
      * @param root a hash of the name at the top of the sender's tree
      */
     record Stance(State state, boolean cutOff, boolean wantsStream, List<Lack> lacks, int newFleetRadius, int root) {}
+
+    /** Part of a check that two replicas show the same records. A link has one at a time in each direction. */
+    sealed interface Comparison extends Message {}
+
+    /** @param map the writes that the sender showed when it read these keys */
+    @Since(3)
+    record CompareRange(KeyInterval keys, ClockMap map) implements Comparison {}
+
+    /**
+     * @param through where the sender stopped reading, which may be sooner than it was asked to
+     * @param sum of the hashes of the records that no write beyond the request's map has touched
+     * @param changed the hashes of the other records' keys
+     */
+    @Since(3)
+    record RangeDigest(@Nullable Key through, long sum, List<Long> changed) implements Comparison {}
+
+    /** The last {@link RangeDigest} did not match. */
+    @Since(3)
+    record RangeDiffers() implements Comparison {}
 
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {

@@ -12,6 +12,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.MalformedException;
 import tideline.clock.Tag;
+import tideline.record.Key;
 import tideline.sync.Role;
 import tideline.sync.State;
 
@@ -28,6 +29,10 @@ class CodecFuzzTest {
                         new Message.Holding(map, false, true, false),
                         new Message.Common(map, ClockMap.EMPTY),
                         new Message.Request(1, map, map, 0, 0)),
+                link(
+                        new Message.CompareRange(new KeyInterval(null, new Key("notes", "é")), map),
+                        new Message.RangeDigest(new Key("notes", "a"), -1, List.of(7L, 8L)),
+                        new Message.RangeDiffers()),
                 link(new Message.Heartbeat(5, 4, 1_000, 9, 0, stance), new Message.Refusal("another fleet")),
                 link(
                         new Message.AncestryWanted(1, map.heads()),

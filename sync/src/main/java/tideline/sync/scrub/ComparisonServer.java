@@ -1,0 +1,80 @@
+package tideline.sync.scrub;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import tideline.clock.Coverage;
+import tideline.clock.Horizon;
+import tideline.clock.MalformedException;
+import tideline.sync.host.Lane;
+import tideline.sync.local.Context;
+import tideline.sync.wire.KeyInterval;
+import tideline.sync.wire.Message.CompareRange;
+import tideline.sync.wire.Message.RangeDigest;
+import tideline.sync.wire.Peer;
+
+/**
+ * Answers the {@link ComparisonClient}s of its peers, oldest first and one at each tick. So a depot spends no more on
+ * this however many trains it has: they are only compared less often.
+ */
+final class ComparisonServer {
+    private final Context context;
+    private final StoreReader store;
+    private final Divergences divergences;
+    private final Map<Peer, CompareRange> waiting = new LinkedHashMap<>();
+    private final Map<Peer, KeyInterval> answered = new LinkedHashMap<>();
+    private boolean reading;
+
+    ComparisonServer(Context context, StoreReader store, Divergences divergences) {
+        this.context = context;
+        this.store = store;
+        this.divergences = divergences;
+    }
+
+    void on(Peer peer, CompareRange request) {
+        MalformedException.unless(waiting.putIfAbsent(peer, request) == null, "two comparisons at once");
+    }
+
+    void onDiffers(Peer peer) {
+        if (!(answered.remove(peer) instanceof KeyInterval keys)) {
+            throw new MalformedException("a difference in no range");
+        }
+        divergences.report(peer, keys);
+    }
+
+    void forget(Peer gone) {
+        waiting.remove(gone);
+        answered.remove(gone);
+    }
+
+    void tick() {
+        if (reading || waiting.isEmpty()) {
+            return;
+        }
+        Coverage shown = context.coverage(context.store().applied());
+        waiting.entrySet().stream()
+                .filter(entry -> shown.covers(entry.getValue().map()))
+                .findFirst()
+                .ifPresent(entry -> answer(entry.getKey(), entry.getValue()));
+    }
+
+    private void answer(Peer peer, CompareRange request) {
+        reading = true;
+        context.loop().offload(Lane.BULK, () -> digest(request), read -> {
+            reading = false;
+            if (waiting.remove(peer) != null && read.isPresent()) {
+                answered.put(
+                        peer, new KeyInterval(request.keys().after(), read.get().through()));
+                peer.send(read.get());
+            }
+        });
+    }
+
+    private Optional<RangeDigest> digest(CompareRange request) {
+        Horizon common = new Horizon(context.coverage(request.map()));
+        // Enough that the same range, which has grown a little here, still fits.
+        long maxBytes = 2L * context.tuning().readBytes();
+        return store.read(view -> HashedRange.read(view, request.keys(), maxBytes, stored -> !stored.isWithin(common))
+                .digest());
+    }
+}

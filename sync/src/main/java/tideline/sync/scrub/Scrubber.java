@@ -1,0 +1,127 @@
+package tideline.sync.scrub;
+
+import java.util.List;
+import tideline.store.StoreDamagedException;
+import tideline.sync.Event;
+import tideline.sync.State;
+import tideline.sync.Status;
+import tideline.sync.host.Lane;
+import tideline.sync.local.Context;
+import tideline.sync.local.Room;
+import tideline.sync.local.Upkeep;
+import tideline.sync.wire.Message.CompareRange;
+import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.RangeDiffers;
+import tideline.sync.wire.Message.RangeDigest;
+import tideline.sync.wire.Peer;
+
+/**
+ * Looks for rot in the background. Reading the log and the store finds bytes that fail their checksums, and comparing
+ * with a peer finds records that pass them and are wrong all the same. All of it gives way to a catch-up.
+ */
+public final class Scrubber {
+    /** The links, as far as they matter here. */
+    public interface Peers {
+        List<Peer> depots();
+
+        /** Whether a linked peer holds every write that has left the log. */
+        boolean isCutoffHeldByPeer();
+    }
+
+    /** Progress is saved whenever the scrub could have taken this many steps: about every two minutes. */
+    private static final int STEPS_BETWEEN_SAVES = 256;
+
+    private final Context context;
+    private final StoreReader store;
+    private final Divergences divergences;
+    private final LogScrub logScrub;
+    private final StoreScrub storeScrub;
+    private final ComparisonClient client;
+    private final ComparisonServer server;
+    private final Throttle saving;
+    private boolean damageReported;
+
+    public Scrubber(Context context, Upkeep upkeep) {
+        this.context = context;
+        store = new StoreReader(context.store());
+        divergences = new Divergences(context);
+        Progress saved = Progress.load(context.storage().disk());
+        logScrub = new LogScrub(context, upkeep, new Throttle(context, 31 / 64.0));
+        storeScrub = new StoreScrub(context, store, new Throttle(context, 32 / 64.0), saved);
+        client = new ComparisonClient(context, store, new Throttle(context, 1 / 64.0), divergences, saved);
+        server = new ComparisonServer(context, store, divergences);
+        saving = new Throttle(context, 1.0 / STEPS_BETWEEN_SAVES);
+        saving.restFor(0);
+    }
+
+    /** Takes the steps that are due. */
+    public void advance(State state, Peers peers) {
+        if (isCatchingUp(state)) {
+            return;
+        }
+        logScrub.advance();
+        if (store.damage() == null) {
+            storeScrub.advance();
+            client.advance(peers::depots);
+        }
+        if (saving.isDue()) {
+            Progress now = new Progress(storeScrub.position(), client.position(), storeScrub.completedMillis());
+            saving.step(
+                    Lane.UPKEEP,
+                    () -> Room.suffices(() -> now.save(context.storage().disk())),
+                    _ -> 0);
+        }
+    }
+
+    /** @throws StoreDamagedException once that is the best way to mend the store */
+    public void tick(State state, Peers peers) {
+        if (store.damage() instanceof StoreDamagedException damage) {
+            replaceStoreIfSafe(damage, peers);
+        } else if (!isCatchingUp(state)) {
+            server.tick();
+        }
+    }
+
+    public void on(Peer peer, Comparison message) {
+        switch (message) {
+            case CompareRange request -> server.on(peer, request);
+            case RangeDigest digest -> client.on(peer, digest);
+            case RangeDiffers _ -> server.onDiffers(peer);
+        }
+    }
+
+    public void onLinkClosed(Peer peer) {
+        client.forget(peer);
+        server.forget(peer);
+    }
+
+    public Status.Scrub describe() {
+        long completedMillis = storeScrub.completedMillis();
+        return new Status.Scrub(
+                logScrub.checkedBytes() + storeScrub.checkedBytes(),
+                completedMillis == 0 ? null : completedMillis,
+                logScrub.faults(),
+                store.damage() != null,
+                client.comparedRecords(),
+                divergences.count(),
+                divergences.last());
+    }
+
+    /**
+     * A damaged store is replaced whole. Until the log or a linked peer can supply all of it, the replica is better off
+     * with what it has: a train in a tunnel would otherwise trade one bad block for an empty database.
+     */
+    private void replaceStoreIfSafe(StoreDamagedException damage, Peers peers) {
+        if (context.log().extent().oldest().isEmpty() || peers.isCutoffHeldByPeer()) {
+            throw damage;
+        }
+        if (!damageReported) {
+            damageReported = true;
+            context.report(new Event.StoreDamaged(String.valueOf(damage.getMessage())));
+        }
+    }
+
+    private static boolean isCatchingUp(State state) {
+        return state == State.CATCHING_UP || state == State.RESTORING;
+    }
+}

@@ -1,0 +1,78 @@
+package tideline.sync.scrub;
+
+import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
+import tideline.store.RecordCursor;
+import tideline.store.View;
+import tideline.sync.host.Lane;
+import tideline.sync.local.Context;
+
+/** Reads the store in order of key, over and over, which has it verify the checksum of every block. */
+final class StoreScrub {
+    /** @param last null at the end of the store */
+    private record Step(@Nullable Key last, long sizeBytes) {}
+
+    private final Context context;
+    private final StoreReader store;
+    private final Throttle throttle;
+    private @Nullable Key after;
+    private long completedMillis;
+    private long checkedBytes;
+
+    StoreScrub(Context context, StoreReader store, Throttle throttle, Progress saved) {
+        this.context = context;
+        this.store = store;
+        this.throttle = throttle;
+        after = saved.scrubbed();
+        completedMillis = saved.completedMillis();
+        throttle.restFor(throttle.pauseBytes());
+    }
+
+    void advance() {
+        if (throttle.isDue()) {
+            Key from = after;
+            int maxBytes = context.tuning().readBytes();
+            throttle.step(
+                    Lane.BULK,
+                    () -> store.read(view -> readStep(view, from, maxBytes)),
+                    step -> step.map(this::onRead).orElse(0L));
+        }
+    }
+
+    @Nullable
+    Key position() {
+        return after;
+    }
+
+    /** The wall time at which a pass last ended, or 0. */
+    long completedMillis() {
+        return completedMillis;
+    }
+
+    long checkedBytes() {
+        return checkedBytes;
+    }
+
+    private long onRead(Step step) {
+        after = step.last();
+        checkedBytes += step.sizeBytes();
+        if (after != null) {
+            return step.sizeBytes();
+        }
+        completedMillis = context.loop().wallMillis();
+        return step.sizeBytes() + throttle.pauseBytes();
+    }
+
+    private static Step readStep(View view, @Nullable Key after, int maxBytes) {
+        long sizeBytes = 0;
+        try (RecordCursor cursor = view.all(after)) {
+            while (cursor.next()) {
+                sizeBytes += Math.max(HashedRange.LEAST_BYTES, cursor.stored().readThrough());
+                if (sizeBytes >= maxBytes) {
+                    return new Step(cursor.key(), sizeBytes);
+                }
+            }
+        }
+        return new Step(null, sizeBytes);
+    }
+}

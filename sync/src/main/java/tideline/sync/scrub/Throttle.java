@@ -1,0 +1,50 @@
+package tideline.sync.scrub;
+
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import tideline.sync.host.Lane;
+import tideline.sync.local.Context;
+
+/** Holds one background reader to a share of the scrub rate: it takes one step at a time, and rests after each. */
+final class Throttle {
+    /** How many steps would fit between one pass over the data and the next. */
+    private static final int PAUSE_STEPS = 16;
+
+    private final Context context;
+    private final long stepBytes;
+    private final double bytesAMilli;
+    private long dueMillis;
+    private boolean working;
+
+    Throttle(Context context, double share) {
+        this.context = context;
+        stepBytes = context.tuning().readBytes();
+        bytesAMilli = context.tuning().scrubBytesPerSecond() * share / 1000;
+    }
+
+    /** What to charge for the last step of a pass, so that a small replica is not read over and over without a break. */
+    long pauseBytes() {
+        return PAUSE_STEPS * stepBytes;
+    }
+
+    boolean isDue() {
+        return bytesAMilli > 0 && !working && context.nowMillis() >= dueMillis;
+    }
+
+    /** @param then takes the step's result on the loop, and returns how many bytes it read */
+    <T> void step(Lane lane, Supplier<T> work, ToLongFunction<T> then) {
+        working = true;
+        context.loop().offload(lane, work, result -> {
+            working = false;
+            restFor(then.applyAsLong(result));
+        });
+    }
+
+    void restFor(long bytes) {
+        if (bytesAMilli > 0) {
+            long restMillis = (long) Math.ceil(Math.max(bytes, stepBytes) / bytesAMilli);
+            dueMillis = context.nowMillis() + restMillis;
+            context.loop().schedule(restMillis, context::changed);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package tideline.sync.wire;
+
+import java.util.function.Supplier;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.sync.wire.Message.CompareRange;
+import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.RangeDiffers;
+import tideline.sync.wire.Message.RangeDigest;
+
+/** The part of the {@link Codec} for comparing records. */
+final class ComparisonCodec {
+    private ComparisonCodec() {}
+
+    /** @param base the last map that was sent */
+    static void write(Comparison message, ClockMap base, ByteWriter out) {
+        switch (message) {
+            case CompareRange m -> {
+                m.keys().writeTo(out.oneByte(0));
+                m.map().writeChanges(base, out);
+            }
+            case RangeDigest m -> {
+                KeyInterval.writeBound(m.through(), out.oneByte(1));
+                out.fixedLong(m.sum()).list(m.changed(), (hash, _) -> out.fixedLong(hash));
+            }
+            case RangeDiffers _ -> out.oneByte(2);
+        }
+    }
+
+    static Comparison read(ByteReader in, Supplier<ClockMap> readMap) {
+        return switch ((int) in.upTo(2)) {
+            case 0 -> new CompareRange(KeyInterval.readFrom(in), readMap.get());
+            case 1 -> new RangeDigest(KeyInterval.readBound(in), in.fixedLong(), in.list(ByteReader::fixedLong));
+            default -> new RangeDiffers();
+        };
+    }
+}
