@@ -25,3 +25,14 @@ Nothing in this release is unable to serve version 2, so the only cause is the o
 
 **What the fixtures cannot show** is that the old *reader* accepts what new code writes: they check the format bytes of our blocks and chunks, not their insides.
 Keeping the old jars in the repository would close that gap, at the price of binaries that nobody can review. The rig scenario runs the real old release instead.
+
+## On the rig
+
+`scenarios/upgrade.rig`: 3 depots and 6 trains as real processes on one shared machine, 3,000 writes a second for 260 s, starting on the real `9e0b540`.
+
+| this build | seed | result |
+|---|---|---|
+| versions only | 108401228985082 | Every claim held. The resets at 77 s came just after the snapshots had finished, so they were moved to 76 s. |
+| with compacted transfers and blobs | 121680439794882 | Every claim held. Snapshots resumed after the reset, both from old to new and from new to old. |
+
+By hand: `9e0b540` refuses a folder that holds a 900 KB record and leaves it unharmed, and restores this build's backup of it to the same digest.

@@ -1,0 +1,126 @@
+import { isRefusal } from "./errors.js";
+import { answerTo, type Http, paged, save, waiting } from "./http.js";
+import type {
+  BatchLine,
+  BatchOptions,
+  Body,
+  Patch,
+  ReadOptions,
+  Saved,
+  ScanOptions,
+  Stored,
+  WriteOptions,
+} from "./types.js";
+
+const PAGE_RECORDS = 1000;
+
+/** The records of one collection. `T` is what you expect their bodies to be: the replica does not check it. */
+export class Collection<T extends object = Body> {
+  readonly #http: Http;
+
+  constructor(
+    http: Http,
+    readonly name: string,
+  ) {
+    this.#http = http;
+  }
+
+  /** Undefined if this replica has no such record. One that is still restoring cannot know, and refuses with 503. */
+  async get(id: string, options: ReadOptions = {}): Promise<(Stored<T> & { etag: string }) | undefined> {
+    if (["", ".", ".."].includes(id)) throw new RangeError(`fetch cannot put the id "${id}" in a path; scan for it`);
+    const { signal } = options;
+    const params = { path: { collection: this.name, id }, query: waiting(options) };
+    try {
+      const { data, response } = await answerTo(
+        this.#http.GET("/v1/records/{collection}/{id}", { params, signal }),
+        signal,
+      );
+      return { ...(data as Stored<T>), etag: response.headers.get("ETag")! };
+    } catch (error) {
+      if (isRefusal(error, 404)) return undefined;
+      throw error;
+    }
+  }
+
+  /** In order of id, fetched a page at a time as you go. */
+  scan(options: ScanOptions = {}): AsyncGenerator<Stored<T>, void> {
+    const { prefix, signal } = options;
+    const page = (after?: string) => {
+      const params = {
+        path: { collection: this.name },
+        query: { prefix, after, limit: PAGE_RECORDS, ...waiting(options) },
+      };
+      return answerTo(this.#http.GET("/v1/records/{collection}", { params, signal }), signal);
+    };
+    return paged(page, options.after) as AsyncGenerator<Stored<T>, void>;
+  }
+
+  /** Sets these fields, and removes the record's others. */
+  put(id: string, body: T, options: WriteOptions = {}): Promise<Saved> {
+    return this.#write("put", id, body, options);
+  }
+
+  /** Sets some fields, and makes the record if it is not there. */
+  patch(id: string, fields: Patch<T>, options: WriteOptions = {}): Promise<Saved> {
+    return this.#write("patch", id, fields, options);
+  }
+
+  delete(id: string, options: WriteOptions = {}): Promise<Saved> {
+    return this.#write("delete", id, undefined, options);
+  }
+
+  /**
+   * Reads a record and patches it with what `change` makes of it, again and again until no other client of this replica
+   * has written in between. Writes made on other replicas still merge as usual.
+   */
+  async update(
+    id: string,
+    change: (body: Partial<T> | undefined) => Patch<T> | Promise<Patch<T>>,
+    options: BatchOptions = {},
+  ): Promise<Saved> {
+    for (;;) {
+      const record = await this.get(id, { signal: options.signal });
+      const fields = await change(record?.body);
+      try {
+        return await this.patch(id, fields, {
+          ...options,
+          ...(record ? { ifMatch: record.etag } : { ifNoneMatch: "*" }),
+        });
+      } catch (error) {
+        if (!isRefusal(error, 412)) throw error;
+      }
+    }
+  }
+
+  /** Settles a field's conflicts, as they were when `record` was read. One that has arrived since stays. */
+  resolve<Field extends keyof T>(
+    record: Stored<T>,
+    field: Field,
+    value: T[Field],
+    options: BatchOptions = {},
+  ): Promise<Saved> {
+    const conflicts = Object.hasOwn(record.conflicts, field) ? record.conflicts[field]! : [];
+    return this.#write(
+      "patch",
+      record.id,
+      { [field]: value },
+      { ...options, resolves: conflicts.map(({ tag }) => tag) },
+    );
+  }
+
+  /** As a batch of one, in which no id can be mistaken for part of a path. */
+  async #write(op: BatchLine["op"], id: string, body: object | undefined, options: WriteOptions): Promise<Saved> {
+    const { resolves, ifMatch, ifNoneMatch } = options;
+    const line = {
+      op,
+      collection: this.name,
+      id,
+      body: body as Body,
+      resolves,
+      if_match: ifMatch,
+      if_none_match: ifNoneMatch,
+    };
+    const { tags, onPeer } = await save(this.#http, [line], options);
+    return { tag: tags[0]!, onPeer };
+  }
+}

@@ -1,0 +1,69 @@
+import createClient, { type Client } from "openapi-fetch";
+import { NoAnswer, Refused } from "./errors.js";
+import type { paths } from "./schema.js";
+import type { BatchLine, BatchOptions, ReadOptions, State, Tag } from "./types.js";
+
+export interface Connection {
+  /** Such as `http://localhost:7400`. */
+  url: string;
+  /** A function is asked before each call, so that the token can be rotated. */
+  token?: string | (() => string | Promise<string>);
+  /** In place of the global one, for example to trust a fleet's own certificate authority in Node. */
+  fetch?: (request: Request) => Promise<Response>;
+}
+
+/** The API as the OpenAPI file has it, so that the compiler checks every path, parameter and answer. */
+export type Http = Client<paths>;
+
+export function connect({ url, token, fetch }: Connection): Http {
+  const http = createClient<paths>({ baseUrl: url, fetch });
+  http.use({
+    async onRequest({ request }) {
+      const secret = typeof token === "function" ? await token() : token;
+      if (secret) request.headers.set("Authorization", `Bearer ${secret}`);
+    },
+  });
+  return http;
+}
+
+/** The answer to a call that succeeded. Otherwise it throws `Refused`, `NoAnswer`, or the reason of an aborted signal. */
+export async function answerTo<T>(
+  call: Promise<{ data?: T; error?: unknown; response: Response }>,
+  signal?: AbortSignal,
+): Promise<{ data: T; response: Response }> {
+  const { data, error, response } = await call.catch((cause) => {
+    signal?.throwIfAborted();
+    throw new NoAnswer(cause);
+  });
+  if (!response.ok) {
+    const detail = (error as { detail?: string } | undefined)?.detail ?? `HTTP ${response.status}`;
+    throw new Refused(response.status, detail, (response.headers.get("Tideline-State") as State | null) ?? undefined);
+  }
+  return { data: data as T, response };
+}
+
+export const waiting = ({ waitFor, timeout }: ReadOptions) => ({ wait_for: waitFor, timeout });
+
+/** Never sent twice: a second copy would be a new write, and could replace somebody's newer value. */
+export async function save(
+  http: Http,
+  lines: BatchLine[],
+  options: BatchOptions,
+): Promise<{ tags: Tag[]; onPeer: boolean }> {
+  const { merge, waitFor, timeout, signal } = options;
+  const query = { merge, wait_for: waitFor, timeout };
+  const { data, response } = await answerTo(http.POST("/v1/batch", { params: { query }, body: lines, signal }), signal);
+  return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
+}
+
+/** The records of one page after another. Each page is read at one instant, but not all at the same. */
+export async function* paged<T>(
+  page: (after?: string) => Promise<{ data: { records: T[]; next: string | null } }>,
+  after?: string,
+): AsyncGenerator<T, void> {
+  do {
+    const { data } = await page(after);
+    yield* data.records;
+    after = data.next ?? undefined;
+  } while (after !== undefined);
+}

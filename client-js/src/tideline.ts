@@ -1,0 +1,71 @@
+import { Collection } from "./collection.js";
+import { follow } from "./events.js";
+import { answerTo, connect, type Connection, type Http, paged, save, waiting } from "./http.js";
+import type {
+  BatchLine,
+  BatchOptions,
+  Body,
+  FeedEvent,
+  LocatedRecord,
+  ReadOptions,
+  Status,
+  StreamOptions,
+  Tag,
+} from "./types.js";
+
+export interface FeedOptions extends StreamOptions {
+  collection?: string;
+  /** `"now"`, which is the default, `"oldest"`, or the `eventId` of the last event that was handled. */
+  from?: string;
+}
+
+/** One replica, usually the one beside the application. It holds nothing open, so there is nothing to close. */
+export class Tideline {
+  readonly #http: Http;
+
+  constructor(connection: Connection) {
+    this.#http = connect(connection);
+  }
+
+  collection<T extends object = Body>(name: string): Collection<T> {
+    return new Collection<T>(this.#http, name);
+  }
+
+  /** Saves up to 10,000 writes in order, all or nothing on this replica. There is a tag for each. */
+  batch(writes: BatchLine[], options: BatchOptions = {}): Promise<{ tags: Tag[]; onPeer: boolean }> {
+    return save(this.#http, writes, options);
+  }
+
+  /** The records that hold concurrent values. */
+  conflicts(options: ReadOptions & { collection?: string } = {}): AsyncGenerator<LocatedRecord, void> {
+    const { collection, signal } = options;
+    return paged((after) => {
+      const query = { collection, after, ...waiting(options) };
+      return answerTo(this.#http.GET("/v1/conflicts", { params: { query }, signal }), signal);
+    });
+  }
+
+  async status(options: ReadOptions = {}): Promise<Status> {
+    const { signal } = options;
+    const { data } = await answerTo(
+      this.#http.GET("/v1/status", { params: { query: waiting(options) }, signal }),
+      signal,
+    );
+    return data;
+  }
+
+  /**
+   * Every write that the replica takes in, once and in order, through lost connections and restarts. Each connection
+   * opens with a `ready`. After a `reset`, some writes could not be shown: read your records again.
+   */
+  async *changes(options: FeedOptions = {}): AsyncGenerator<FeedEvent, void> {
+    const { collection, from } = options;
+    const open = (lastEventId: string | undefined, signal: AbortSignal) => {
+      const query = { collection, from: lastEventId ?? from };
+      return answerTo(this.#http.GET("/v1/changes", { params: { query }, parseAs: "stream", signal }), signal);
+    };
+    for await (const { name, id, data } of follow(open, options)) {
+      yield { ...JSON.parse(data), type: name, eventId: id };
+    }
+  }
+}

@@ -1,0 +1,69 @@
+import type { components, operations } from "./schema.js";
+
+type Schemas = components["schemas"];
+
+/** Names one write for ever, as `writer:clock:tick`. */
+export type Tag = Schemas["Tag"];
+export type State = Schemas["State"];
+export type Status = Schemas["Status"];
+export type Merge = Schemas["Merge"];
+export type Body = Schemas["Body"];
+export type BatchLine = Schemas["BatchLine"];
+export type LocatedRecord = Schemas["LocatedRecord"];
+
+/** Any field may be missing: an edit that was concurrent with a delete brings back only the fields that it set. */
+export interface Stored<T> extends Omit<Schemas["Record"], "body" | "conflicts"> {
+  body: Partial<T>;
+  conflicts: { [Field in keyof T]?: { value: T[Field]; tag: Tag }[] };
+}
+
+/** The fields to set. `null` removes one. */
+export type Patch<T> = { [Field in keyof T]?: T[Field] | null };
+
+export interface ReadOptions {
+  /** Answer only once the replica shows this write, or has caught up. */
+  waitFor?: Tag | "current";
+  /** How long `waitFor` may take, such as `"500ms"`. The default is 10 s. */
+  timeout?: string;
+  signal?: AbortSignal;
+}
+
+export interface BatchOptions {
+  merge?: Merge;
+  /** Answer only once a second replica has the write on its disk, or `timeout` has passed. */
+  waitFor?: "peer";
+  timeout?: string;
+  signal?: AbortSignal;
+}
+
+export interface WriteOptions extends BatchOptions {
+  /** Conflicting values that this write settles. */
+  resolves?: Tag[];
+  /** Save only if the record on this replica still has this `etag`; or, for `"*"`, if it exists. */
+  ifMatch?: string;
+  /** Save only if this replica has no such record. */
+  ifNoneMatch?: "*";
+}
+
+export interface Saved {
+  /** That of the last write. Pass it as `waitFor` to read your writes on another replica. */
+  tag: Tag;
+  /** True only if `waitFor: "peer"` was asked for, and met. The write is saved on this replica either way. */
+  onPeer: boolean;
+}
+
+export type ScanOptions = ReadOptions &
+  Pick<NonNullable<operations["scanRecords"]["parameters"]["query"]>, "prefix" | "after">;
+
+/** `eventId` is where to go on from, as `from`, in a later feed on the same replica. */
+export type FeedEvent =
+  | { type: "ready"; eventId: string }
+  | ({ type: "change"; eventId: string } & Schemas["ChangeEvent"])
+  | ({ type: "reset"; eventId: string } & Schemas["ResetEvent"]);
+
+export interface StreamOptions {
+  /** Aborting ends the loop, without an error. */
+  signal?: AbortSignal;
+  /** Told each time that the replica is lost. The stream goes on by itself once it is back. */
+  onDisconnect?: (cause: Error) => void;
+}

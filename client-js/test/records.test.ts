@@ -1,0 +1,83 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { choices, NoAnswer, Tideline } from "tideline-client";
+import { all, Replica } from "./replica.js";
+
+interface Defect {
+  kind: string;
+  severity: number;
+}
+
+const depot = await new Replica("depot-1").start();
+const defects = depot.client.collection<Defect>("defects");
+after(() => depot.remove());
+
+test("a record is put, patched, read and deleted under any id", async () => {
+  const id = "Gleis 3/ü?#%";
+  await defects.put(id, { kind: "crack", severity: 2 });
+  const { tag, onPeer } = await defects.patch(id, { kind: null, severity: 4 }, { waitFor: "peer", timeout: "1ms" });
+
+  const record = await defects.get(id);
+  assert.deepEqual([record?.body, record?.tag, onPeer], [{ severity: 4 }, tag, false]);
+  await defects.delete(id);
+  assert.equal(await defects.get(id), undefined);
+  // @ts-expect-error The compiler holds a write to the collection's type.
+  await defects.patch(id, { severity: "high" });
+});
+
+test("a batch is scanned back over several pages", async () => {
+  const ids = Array.from({ length: 2500 }, (_, i) => `A${1000 + i}`);
+  const { tags } = await depot.client.batch(
+    [...ids, ".."].map((id) => ({ op: "put", collection: "assets", id, body: {} })),
+  );
+
+  const assets = depot.client.collection("assets");
+  assert.deepEqual(
+    (await all(assets.scan({ prefix: "A", waitFor: tags.at(-1) }))).map(({ id }) => id),
+    ids,
+  );
+  await assert.rejects(assets.get(".."), RangeError);
+});
+
+test("concurrent updates lose no increment, and a stale condition is refused", async () => {
+  const stock = depot.client.collection<{ count: number }>("stock");
+  await Promise.all(
+    Array.from({ length: 20 }, () => stock.update("rails", (body) => ({ count: (body?.count ?? 0) + 1 }))),
+  );
+
+  const record = await stock.get("rails");
+  assert.equal(record?.body.count, 20);
+  await stock.patch("rails", { count: 0 }, { ifMatch: record.etag });
+  await assert.rejects(stock.delete("rails", { ifMatch: record.etag }), { name: "Refused", status: 412 });
+});
+
+test("a refusal, no answer and an abort can be told apart", async () => {
+  const stranger = new Tideline({ url: `http://${depot.http}` });
+  await assert.rejects(stranger.status(), { name: "Refused", status: 401, state: "current", message: /token/ });
+  await assert.rejects(new Tideline({ url: "http://127.0.0.1:2" }).status(), NoAnswer);
+  const never = { waitFor: "nobody:0123456789abcdef:1", signal: AbortSignal.timeout(50) };
+  await assert.rejects(defects.get("D1", never), { name: "TimeoutError" });
+});
+
+test("edits made in a tunnel give a choice where they differ, and it is resolved", async (t) => {
+  const train = await new Replica("train-1").start("--peer=127.0.0.1:2");
+  t.after(() => train.remove());
+  const { tag } = await train.client.collection<Defect>("defects").put("D1", { kind: "crack", severity: 5 });
+  await defects.put("D1", { kind: "crack", severity: 3 });
+  await train.kill();
+  await train.start(`--peer=${depot.listen}`);
+
+  const listed = await all(depot.client.conflicts({ collection: "defects", waitFor: tag, timeout: "60s" }));
+  assert.deepEqual(
+    listed.map(({ id }) => id),
+    ["D1"],
+  );
+  const record = (await defects.get("D1"))!;
+  assert.deepEqual(choices(record), new Map([["severity", [3, 5]]]));
+
+  assert.ok((await defects.resolve(record, "severity", 5, { waitFor: "peer", timeout: "60s" })).onPeer);
+  const settled = (await train.client
+    .collection<Defect>("defects")
+    .get("D1", { waitFor: (await defects.get("D1"))!.tag }))!;
+  assert.deepEqual([settled.body.severity, settled.conflicts.severity], [5, undefined]);
+});

@@ -1,0 +1,33 @@
+# Letting web pages in
+
+**Problem.** Tried as a new user would, no web page could call the API. Other origins were refused, `EventSource` had no way to send a token,
+and a client generated from our OpenAPI file rejected every record.
+
+## A credential for `EventSource`
+
+It can send no header, so the choice is between the URL and a cookie.
+
+| option | why not, or why |
+|---|---|
+| The token in the URL | Proxies and histories keep URLs, and tokens last for years. |
+| A cookie set by the replica | The page is on another site, and browsers block such cookies more each year. It would also be sent with forged requests. |
+| A single-use ticket | `EventSource` reconnects with the same URL, so every blip would be fatal. The replica would also have to remember each one. |
+| A ticket signed with the token itself | It would work on any replica and across restarts, but a logged ticket would let anybody test guesses at the token, offline. |
+| A 60-second ticket, signed with a key that lives only in memory | Chosen. Nothing is stored, and a change to the token file voids them all. |
+
+A page that has to get a new ticket makes a new `EventSource`, which cannot be given a `Last-Event-ID`. So `from` now also takes an event's id.
+
+## The TypeScript client
+
+It reads events with `fetch`, and so needs no ticket. That also lets it notice a dead connection, which `EventSource` cannot: it hides the replica's
+keep-alive comments. The parser is our own 20 lines, since the current release of the usual library needs Node 22.
+
+Every write goes as a batch of one. `fetch` tidies `.` and `..` out of a path even when they are percent-encoded, and both are legal ids.
+
+## The same value from two writers
+
+Two crews who both set `severity` to 3 were shown a conflict to resolve. The tempting fix is to leave the twin out of `conflicts`. But exports may not change
+between releases, and the hidden value would not be gone: the next write replaces only the value that was shown, so the twin would reappear as a real conflict
+that no client had been told of. Letting a write replace equal values too would change the merge rule that applications are written against.
+So the API is as it was, and the status page, the command line and the client's `choices` pass over twins. The twin does still surface after a later edit,
+unless that edit names it.
