@@ -59,6 +59,25 @@ class CompactionTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aLinkThatIsResetBeforeAnyEstimateCanCrossStillSwitches() {
+        leave();
+        missRewrites();
+        returnOver(RADIO);
+        boolean[] isStreaming = {false};
+        fleet.network().eavesdrop((from, _, message) -> {
+            if (from == train && (message instanceof Message.Ack || message instanceof Message.Request)) {
+                isStreaming[0] = message instanceof Message.Ack;
+            }
+            if (message instanceof Message.EstimateWanted && isStreaming[0]) {
+                fleet.timeline().after(0, () -> List.copyOf(train.sockets()).forEach(Socket::reset));
+            }
+        });
+        runUntilCaughtUp(train);
+        finish();
+        assertEquals(1, received().compacted());
+    }
+
+    @RepeatedTest(SEEDS)
     void aReplicaThatAsksForExactGetsEveryWrite() {
         fleet.catchUp(CatchUpMode.EXACT);
         leave();
@@ -71,8 +90,8 @@ class CompactionTest extends Script {
     void aBusySourceAndABusyTrainOnAFastLinkCauseNoSwitch() {
         leave();
         missRewrites();
-        depot.slowDown(Lane.BULK, 2_000);
-        train.slowDown(Lane.BULK, 2_000);
+        depot.slowDown(Lane.BULK, 4_000);
+        train.slowDown(Lane.BULK, 4_000);
         long startedMillis = fleet.nowMillis();
         returnOver(Route.FAST);
         assertEveryWriteArrives();

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
@@ -96,9 +97,9 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         return loggedThrough < ruling.logEnd();
     }
 
-    /** What the missing writes will take on the link, if they are like those so far. */
-    long missingBytes() {
-        return sampledWrites == 0 ? 0 : (long) ((double) missingWrites() * sampledBytes / sampledWrites);
+    /** On the link, so far. */
+    OptionalDouble bytesPerWrite() {
+        return sampledWrites == 0 ? OptionalDouble.empty() : OptionalDouble.of((double) sampledBytes / sampledWrites);
     }
 
     boolean isFarBehind() {

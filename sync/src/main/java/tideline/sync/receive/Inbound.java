@@ -73,6 +73,9 @@ public final class Inbound {
             boolean answeredInquiry,
             @Nullable Plan plan) implements Phase {}
 
+    /** Holds back from a delta until it has heard what compacting would cost. */
+    private record Estimating(Ruling ruling) implements Phase {}
+
     private record Receiving(Intake intake) implements Phase {}
 
     /** What a request rested on. Another link may change the turn or the staged transfer before the answer comes. */
@@ -129,7 +132,7 @@ public final class Inbound {
             case PlanChosen chosen -> on(chosen);
             case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
             case Writes writes -> intake(DeltaReceiver.class).on(writes);
-            case Estimate estimate -> considerCompacting(intake(DeltaReceiver.class), estimate.cost());
+            case Estimate estimate -> considerCompacting(estimate.cost());
             case KeyReached reached -> intake(SnapshotReceiver.class).on(reached);
             case Offer offer -> intake(SnapshotReceiver.class).on(offer);
             case Chunk chunk -> intake(SnapshotReceiver.class).on(chunk);
@@ -175,7 +178,11 @@ public final class Inbound {
     }
 
     public long missingWrites() {
-        return phase instanceof Receiving(var intake) ? intake.missingWrites() : 0;
+        return switch (phase) {
+            case Receiving(var intake) -> intake.missingWrites();
+            case Estimating(var given) -> given.verdict().missingWrites();
+            case Idle _, Asked _ -> 0;
+        };
     }
 
     public @Nullable Long etaSeconds() {
@@ -200,8 +207,11 @@ public final class Inbound {
             close();
         } else if (intake instanceof DeltaReceiver delta) {
             reviewTurn(delta);
-            if (holdsTurn() && mayStageCompacted() && compaction.shouldAsk(peer, delta.missingBytes())) {
-                peer.send(new EstimateWanted(stream, context.newest()));
+            if (holdsTurn() && mayStageCompacted()) {
+                compaction.observe(peer.linkBytesPerSecond(), delta.bytesPerWrite());
+                if (compaction.shouldAsk(delta.missingWrites())) {
+                    peer.send(new EstimateWanted(stream, context.newest()));
+                }
             }
         }
     }
@@ -250,12 +260,16 @@ public final class Inbound {
         return compaction.allowsFrom(peer) && !staged.isComplete() && installation.hasRoom();
     }
 
-    private void considerCompacting(DeltaReceiver delta, SnapshotCost cost) {
+    private void considerCompacting(SnapshotCost cost) {
+        boolean isInDelta = phase instanceof Estimating || phase instanceof Receiving(DeltaReceiver _);
+        MalformedException.unless(isInDelta, "an estimate that nobody asked for");
         // A peer that is below this replica's cutoff may not take its upload, and the install would wait for that.
         if (mayStageCompacted()
                 && !context.isBelowCutoff(link.heldByPeer())
-                && compaction.shouldSwitch(peer, delta.missingBytes(), cost)) {
+                && compaction.shouldSwitch(peer.name(), missingWrites(), cost)) {
             close();
+        } else if (phase instanceof Estimating(var given)) {
+            phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
         }
     }
 
@@ -327,7 +341,15 @@ public final class Inbound {
             context.report(new Event.TransferResumed(peer.name(), plan));
         }
         switch (plan) {
-            case DELTA -> phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
+            case DELTA -> {
+                if (mayStageCompacted()
+                        && compaction.shouldAskFirst(given.verdict().missingWrites())) {
+                    phase = new Estimating(given);
+                    peer.send(new EstimateWanted(stream, context.newest()));
+                } else {
+                    phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
+                }
+            }
             case SNAPSHOT -> phase = new Receiving(new SnapshotReceiver(context, installation, peer, given, continues));
             case TAIL -> phase = new Receiving(new TailReceiver(staged, peer, given));
             case DIVERGED -> {

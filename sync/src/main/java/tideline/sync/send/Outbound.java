@@ -1,6 +1,7 @@
 package tideline.sync.send;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ public final class Outbound {
     private @Nullable Transfer transfer;
     private @Nullable Verdict verdict;
     private @Nullable CatchUpMethod method;
-    private boolean estimating;
+    private @Nullable EstimateWanted estimateWanted;
     private boolean suspended;
 
     public Outbound(Source source, Peer peer, Common common) {
@@ -254,13 +255,14 @@ public final class Outbound {
                 .toList();
     }
 
-    /** One at a time, since each reads a sample of the store. The requester asks again if it hears nothing. */
+    /** One at a time, since each reads a sample of the store. Only the latest question needs an answer. */
     private void estimate(EstimateWanted wanted) {
-        if (!estimating) {
-            estimating = true;
+        boolean isIdle = estimateWanted == null;
+        estimateWanted = wanted;
+        if (isIdle) {
             source.snapshots().estimate(heldBy(wanted.newest()), cost -> {
-                estimating = false;
-                cost.ifPresent(known -> peer.send(new Estimate(wanted.stream(), known)));
+                peer.send(new Estimate(Objects.requireNonNull(estimateWanted).stream(), cost));
+                estimateWanted = null;
             });
         }
     }

@@ -1,6 +1,5 @@
 package tideline.sync.send;
 
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
@@ -18,16 +17,19 @@ record SnapshotChooser(Context context) {
     /** How much larger a prepared one may be, before a scan of the whole store is worth the saving. */
     private static final double MOST_EXCESS = 1.5;
 
+    /** The time to make one that there is no room to spool. */
+    private static final long NEVER_MILLIS = 1L << 50;
+
     private static final byte[] FIRST_KEY = {};
 
     private record Choice(boolean isPrepared, SnapshotCost cost) {}
 
-    /** Of whichever would be chosen; nothing if it would have to be spooled, and would not fit. */
-    Optional<SnapshotCost> costFor(ClockMap base) {
+    /** Of whichever would be chosen. */
+    SnapshotCost costFor(ClockMap base) {
         Choice choice = choose(base);
-        return Optional.of(choice.cost())
-                .filter(cost -> choice.isPrepared()
-                        || cost.sizeBytes() < context.storage().disk().usableBytes());
+        boolean fits = choice.isPrepared()
+                || choice.cost().sizeBytes() < context.storage().disk().usableBytes();
+        return fits ? choice.cost() : new SnapshotCost(choice.cost().sizeBytes(), NEVER_MILLIS);
     }
 
     /** Null if one should be made on demand. */

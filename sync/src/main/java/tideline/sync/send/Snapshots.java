@@ -78,8 +78,8 @@ public final class Snapshots {
         return !diskIsFull;
     }
 
-    /** What a snapshot would cost for a peer that holds this; nothing if there is no room to make one. */
-    void estimate(Coverage held, Consumer<Optional<SnapshotCost>> then) {
+    /** What a snapshot would cost for a peer that holds this. */
+    void estimate(Coverage held, Consumer<SnapshotCost> then) {
         ClockMap base = context.store().applied().meet(held);
         context.loop().offload(Lane.BULK, () -> chooser.costFor(base), then);
     }
