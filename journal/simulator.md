@@ -66,6 +66,7 @@ The second took 75 minutes, and so is from an early commit. At real length it wo
 | an early `current` | it says current while its depot is restoring |
 | a reused tick | a tag names a second write |
 | a snapshot that drops local writes | writes that were durable are gone |
+| a cache that remembers a write which the disk refused | the write differs from the one made without the cache |
 | a late cutoff | writes above the cutoff are not in the log |
 
 Each fell within its first few seeds. Jazzer played 169,746 peers against a live depot in five minutes, and found nothing.
@@ -113,7 +114,7 @@ messages that 100-byte reads kept from being joined. The shipped reads are 1 MB,
 
 ## What it does not see
 
-- **RocksDB, Netty, TLS and HTTP.** Its store is a map with the shipped merge rules. The store's own tests and the rig cover the rest.
+- **RocksDB, Netty, TLS and HTTP.** Its store is a map with the shipped merge rules, and the shipped cache of what stands in a record, whose every write must equal the one made without it. The store's own tests and the rig cover the rest.
 - **Two threads inside one call.** Offloaded work is interleaved whole, though a power cut can fall at any disk operation within it.
 - **Overload that we excuse.** Every run must recover *while writes go on*, which is more than we promise. No run is excused by its settings. A replica
   is excused only if a 3 KB log offered it a snapshot, and then, in the last 20 s, found it below the cutoff again; others only if that replica is a depot.

@@ -24,7 +24,7 @@ import tideline.store.run.Run;
 import tideline.store.snapshot.RowSource;
 
 /** Reads the disk and the runs on the heap as one. Owns a share of the disk's edition. */
-final class ContentsView implements RowSource {
+final class ContentsView implements RowSource, Standings.Records {
     private final Contents contents;
     private final Edition disk;
     private final HotRecords hot;
@@ -103,12 +103,13 @@ final class ContentsView implements RowSource {
         }
     }
 
-    long step() {
+    @Override
+    public long step() {
         return contents.step();
     }
 
-    /** Whether it is certain that only one clock has written to a record since a {@link #step}. */
-    boolean isWrittenOnlyBy(long clock, Key key, long sinceStep) {
+    @Override
+    public boolean isWrittenOnlyBy(long clock, Key key, long sinceStep) {
         if (sinceStep < contents.disk().step()) {
             return false;
         }

@@ -21,6 +21,7 @@ import tideline.record.Write;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordEdits;
 import tideline.record.merge.Standing;
+import tideline.record.merge.StoredRecord;
 import tideline.store.work.Workers;
 
 /**
@@ -28,7 +29,20 @@ import tideline.store.work.Workers;
  * the records that are written most cost most to read. But the origin knows what its own writes did, so it need read
  * such a record again only once somebody else has written to it. For the thread that prepares writes.
  */
-final class Standings {
+public final class Standings {
+    /** A store at one instant. Several threads may read it at once. */
+    public interface Records {
+        StoredRecord find(Key key);
+
+        long highestStamp();
+
+        /** Rises with each change to the store. */
+        long step();
+
+        /** Whether it is certain that only one clock has written to a record since a {@link #step}. */
+        boolean isWrittenOnlyBy(long clock, Key key, long sinceStep);
+    }
+
     private static final int SEEN_KEYS = 1 << 14;
 
     /** Fewer are read sooner than another thread can be woken. */
@@ -48,13 +62,13 @@ final class Standings {
     private long sizeBytes;
     private @Nullable Tag next;
 
-    Standings(Lineage lineage, long maxBytes) {
+    public Standings(Lineage lineage, long maxBytes) {
         this.lineage = lineage;
         this.maxBytes = maxBytes;
     }
 
     /** As {@link Store#prepare}. */
-    List<Write> prepare(ContentsView view, List<Edit> edits, String writer, Tag first, long wallMillis) {
+    public List<Write> prepare(Records view, List<Edit> edits, String writer, Tag first, long wallMillis) {
         // Otherwise the last writes were never logged, and what is known has taken them in all the same.
         if (!first.equals(next)) {
             known.clear();
@@ -93,7 +107,7 @@ final class Standings {
         Workers.await(CompletableFuture.allOf(reads));
     }
 
-    private Standing find(RecordEdits record, ContentsView view, String writer, long clock) {
+    private Standing find(RecordEdits record, Records view, String writer, long clock) {
         Known last = known.get(record.key());
         return last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())
                 ? last.standing()

@@ -13,7 +13,6 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
-import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
 import tideline.store.PreparedSnapshot;
 import tideline.store.SnapshotChunk;
@@ -35,6 +34,7 @@ final class MemoryStore implements Store {
     private final Lineage lineage;
     private final long batchLimitBytes;
     private final Runnable touchDisk;
+    private final CheckedStandings standings;
     private Contents shown;
     private Contents flushed;
     private int openSnapshots;
@@ -47,6 +47,7 @@ final class MemoryStore implements Store {
         this.lineage = lineage;
         this.batchLimitBytes = batchLimitBytes;
         this.touchDisk = touchDisk;
+        this.standings = new CheckedStandings(ledger, lineage);
         this.shown = onDisk;
         this.flushed = onDisk;
     }
@@ -82,9 +83,7 @@ final class MemoryStore implements Store {
     @Override
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
         flushIfCrowded();
-        List<Edit> edits = choose.apply(shown);
-        List<Write> writes =
-                new Origin(lineage, writer, shown::stateOf).prepare(edits, first, shown.highestStamp(), wallMillis);
+        List<Write> writes = standings.prepare(shown, choose.apply(shown), writer, first, wallMillis);
         ledger.propose(writes, writer, shown.writes());
         return writes;
     }
