@@ -28,6 +28,9 @@ public sealed interface Event {
     /** A transfer that was interrupted goes on, at the same source or another, or has to give up its last snapshot. */
     record TransferResumed(String peer, Plan plan) implements Event {}
 
+    /** All of a transfer has arrived, and the store is about to take it in. */
+    record InstallBegun(boolean compacted) implements Event {}
+
     /** @param compacted whether a log could have given a delta instead */
     record SnapshotInstalled(boolean compacted) implements Event {}
 
@@ -75,6 +78,7 @@ public sealed interface Event {
                 plan == Plan.DIVERGED
                         ? peer + " lacks writes of the snapshot that was last being received, which is dropped"
                         : "an interrupted snapshot goes on from " + peer;
+            case InstallBegun(var compacted) -> compacted ? "installing a compacted transfer" : "installing a snapshot";
             case SnapshotInstalled(var compacted) ->
                 compacted ? "installed a compacted transfer" : "installed a snapshot";
             case SentOn(var peer) -> peer + " is busy, so trying another depot";

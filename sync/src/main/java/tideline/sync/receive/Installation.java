@@ -152,6 +152,7 @@ public final class Installation {
     }
 
     private Phase merge(Barrier barrier) {
+        context.report(new Event.InstallBegun(staged.isCompacted()));
         barrier.beforeInstall();
         shown.withhold();
         staged.install(() -> enter(Phase.MERGED));
