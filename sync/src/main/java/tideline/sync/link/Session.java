@@ -20,6 +20,7 @@ import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.ToSource;
@@ -94,6 +95,11 @@ final class Session implements Inbound.Link {
         switch (message) {
             case ToSource _ when dismissal != null -> {}
             case ToSource toSource -> outbound.on(toSource);
+            case Ruling ruling -> {
+                // It answers a request, which carried a map.
+                outbound.noteMapSent();
+                inbound.on(ruling);
+            }
             case ToRequester toRequester -> inbound.on(toRequester);
             case Comparison comparison -> links.onComparison(link, comparison);
             case Holding holding -> {
@@ -160,6 +166,7 @@ final class Session implements Inbound.Link {
         mapSent = new Holding(context.newest(), links.isRestoring(), urgent, needsSnapshot());
         mapSentMillis = context.nowMillis();
         link.send(mapSent);
+        outbound.noteMapSent();
     }
 
     /** Returns how many writes the peer was still to be sent. */

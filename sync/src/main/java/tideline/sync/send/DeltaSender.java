@@ -1,12 +1,13 @@
 package tideline.sync.send;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Tag;
 import tideline.log.Read;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -23,7 +24,7 @@ import tideline.sync.wire.Plan;
  * Sends a peer what it lacks of the log, in log order, for as long as the link lasts. Catching up and streaming live
  * are this one loop, so there is no handover in which a write could be missed or sent twice.
  */
-final class DeltaSender implements Transfer {
+final class DeltaSender implements Transfer, Feed.Follower {
     /** Between a live stream's reads, so that small writes share a block and an fsync. */
     private static final long REST_MILLIS = 40;
 
@@ -34,6 +35,7 @@ final class DeltaSender implements Transfer {
     private final Source source;
     private final Context context;
     private final Peer peer;
+    private final PeerFrontier frontier;
     private final long stream;
     private final boolean followsFeed;
 
@@ -43,11 +45,7 @@ final class DeltaSender implements Transfer {
     private final Window<Note> window;
     private final long verdictEnd;
     private final Pace pace;
-
-    /** What the peer has or has been sent. A read owns it while it runs, so news of the peer waits in the list. */
-    private final Coverage held;
-
-    private final List<Consumer<Coverage>> credits = new ArrayList<>();
+    private final PeerCoverage coverage;
     private long position;
     private long reportedThrough;
     private long announcedEnd;
@@ -61,33 +59,40 @@ final class DeltaSender implements Transfer {
     private boolean stuck;
     private boolean closed;
 
-    DeltaSender(Source source, Peer peer, long stream, Need need, long missingWrites, long verdictEnd) {
+    DeltaSender(
+            Source source,
+            Peer peer,
+            PeerFrontier frontier,
+            long stream,
+            Need need,
+            long missingWrites,
+            long verdictEnd) {
         this.source = source;
         this.context = source.context();
         this.peer = peer;
+        this.frontier = frontier;
         this.stream = stream;
-        this.held = need.held();
+        coverage = new PeerCoverage(need.held());
         isLoggedByPeer = need.plan() == Plan.DELTA;
         followsFeed = context.isDepot() && peer.role() == Role.TRAIN;
         window = new Window<>(context.tuning().minWindowBytes());
         this.verdictEnd = verdictEnd;
         announcedEnd = verdictEnd;
-        position = context.log().find(held);
+        position = context.log().find(need.held());
         reportedThrough = -1;
         confirmedThrough = position;
         confirmedMillis = context.nowMillis();
         unconfirmedBacklog = missingWrites;
         pace = new Pace(confirmedMillis, missingWrites);
         if (followsFeed) {
-            source.feed().follow();
+            source.feed().follow(this);
         }
         renewLease();
     }
 
     /** The peer turns out to hold more. */
     void credit(Consumer<Coverage> credit) {
-        credits.add(credit);
-        applyCredits();
+        coverage.credit(credit);
     }
 
     /** The log has grown by writes that need not go back, unless a feed that is shared by all trains echoes them. */
@@ -119,8 +124,15 @@ final class DeltaSender implements Transfer {
         if (position >= end) {
             reportProgress();
         } else if (backlog ? source.deltaSlots().admits(this) : context.nowMillis() >= restUntilMillis) {
-            read(end, backlog);
+            if (backlog || !sendBeat()) {
+                read(end, backlog);
+            }
         }
+    }
+
+    @Override
+    public @Nullable Tag independentFrom(long logPosition) {
+        return position <= logPosition && frontier.isAtOrBefore(logPosition) ? frontier.uploaded() : null;
     }
 
     @Override
@@ -187,27 +199,41 @@ final class DeltaSender implements Transfer {
         closed = true;
         source.deltaSlots().leave(this);
         if (followsFeed) {
-            source.feed().unfollow();
+            source.feed().unfollow(this);
         }
+    }
+
+    /** The usual step of a train that keeps up: no read, no other thread, and no work for each writer. */
+    private boolean sendBeat() {
+        if (!(followsFeed && isLoggedByPeer && source.feed().beatFor(frontier, position) instanceof Beat beat)) {
+            return false;
+        }
+        position = beat.next();
+        coverage.sentThrough(Objects.requireNonNull(beat.newest()));
+        if (!beat.blocks().isEmpty()) {
+            send(beat.blocks(), beat.ownWrites());
+        }
+        pump();
+        return true;
     }
 
     private void read(long end, boolean backlog) {
         reading = true;
-        Supplier<Read> stretch = stretchUpTo(end);
-        boolean allowsEcho =
-                followsFeed && source.feed().followers() > context.tuning().exactStreams();
-        Packer packer = new Packer(context.lineage(), peer.name(), allowsEcho);
-        context.loop().offload(backlog ? Lane.BULK : Lane.LIVE, () -> pack(stretch.get(), packer), batch -> {
+        Coverage held = coverage.lend();
+        Supplier<Read> stretch = stretchUpTo(end, held);
+        boolean allowsEcho = followsFeed && source.feed().allowsEcho();
+        Packer packer = new Packer(context.lineage(), peer.name(), allowsEcho, context.isDepot() && !followsFeed);
+        context.loop().offload(backlog ? Lane.BULK : Lane.LIVE, () -> pack(stretch.get(), packer, held), batch -> {
             reading = false;
             if (!closed) {
-                applyCredits();
+                coverage.takeBack();
                 onRead(batch, end);
             }
         });
     }
 
     /** The feed's beats if it has this stretch, and otherwise a read of the log, for a lane to run. */
-    private Supplier<Read> stretchUpTo(long end) {
+    private Supplier<Read> stretchUpTo(long end, Coverage held) {
         if (followsFeed && source.feed().beatsFrom(position) instanceof Read.Found beats) {
             return () -> beats;
         }
@@ -216,7 +242,7 @@ final class DeltaSender implements Transfer {
         return () -> context.log().read(from, limit, held, context.tuning().readBytes());
     }
 
-    private Batch pack(Read read, Packer packer) {
+    private Batch pack(Read read, Packer packer, Coverage held) {
         if (!(read instanceof Read.Found found)) {
             return new Batch(read, ClockMap.EMPTY);
         }
@@ -274,12 +300,5 @@ final class DeltaSender implements Transfer {
         reportedThrough = position;
         source.counters().writesSent += writes;
         peer.send(new Writes(stream, position, backlog, bytes));
-    }
-
-    private void applyCredits() {
-        if (!reading) {
-            credits.forEach(credit -> credit.accept(held));
-            credits.clear();
-        }
     }
 }

@@ -8,10 +8,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.Extent;
 import tideline.log.Read;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.host.Lane;
+import tideline.sync.local.Confirmations;
 import tideline.sync.local.Context;
 
 /**
@@ -25,43 +28,57 @@ public final class Feed {
 
     private static final int MOST_BEATS = 256;
 
-    private record Beat(List<Block> blocks, long next, long sizeBytes) {}
+    /** A train's stream. */
+    interface Follower {
+        /** The train's last upload, if none of its uploads can depend on another write from this position on. */
+        @Nullable
+        Tag independentFrom(long position);
+    }
+
+    private record Joined(long next, @Nullable Beat beat) {}
 
     private final Context context;
+    private final Confirmations confirmations;
+    private final List<Follower> followers = new ArrayList<>();
+
     /** By the position at which each starts. There are gaps where the log grew too fast to be followed. */
     private final NavigableMap<Long, Beat> beats = new TreeMap<>();
 
     private long keptBytes;
-    private int followers;
     private long end;
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean joining;
 
-    Feed(Context context) {
+    Feed(Context context, Confirmations confirmations) {
+        this.confirmations = confirmations;
         this.context = context;
     }
 
     /** Beats, if there is news and the last beat was long enough ago. */
     public void advance() {
         long from = end;
-        long to = context.log().extent().end();
+        Extent log = context.log().extent();
+        long to = log.end();
         if (context.nowMillis() < restUntilMillis || joining || to == from) {
             return;
         }
-        if (followers == 0 || to - from > context.tuning().liveWrites()) {
+        if (followers.isEmpty() || to - from > context.tuning().liveWrites()) {
             end = to;
             return;
         }
         restUntilMillis = context.nowMillis() + BEAT_MILLIS;
         context.loop().schedule(BEAT_MILLIS, context::changed);
         joining = true;
-        context.loop().offload(Lane.LIVE, () -> join(from, to), read -> {
+        List<Tag> independent = followers.stream()
+                .map(follower -> follower.independentFrom(from))
+                .filter(Objects::nonNull)
+                .toList();
+        boolean allowsEcho = allowsEcho();
+        context.loop().offload(Lane.LIVE, () -> join(from, log, independent, allowsEcho), joined -> {
             joining = false;
-            // If the read failed, each stream will find that out for itself.
-            end = to;
-            if (read instanceof Read.Found found) {
-                end = found.next();
-                keep(from, found);
+            end = joined.next();
+            if (joined.beat() != null) {
+                keep(from, joined.beat());
             }
             if (end < to) {
                 // A full beat gains nothing by waiting, and resting would cap what every train is sent.
@@ -71,16 +88,26 @@ public final class Feed {
         });
     }
 
-    void follow() {
-        followers++;
+    void follow(Follower follower) {
+        followers.add(follower);
     }
 
-    void unfollow() {
-        followers--;
+    void unfollow(Follower follower) {
+        followers.remove(follower);
     }
 
-    int followers() {
-        return followers;
+    /** With many trains, a few of a train's own writes may be left in a block that it shares with others. */
+    boolean allowsEcho() {
+        return followers.size() > context.tuning().exactStreams();
+    }
+
+    /** The beat at a position, as one train needs it. Null if only a look at that train's map can tell what it needs. */
+    @Nullable
+    Beat beatFor(PeerFrontier train, long position) {
+        Beat beat = beats.get(position);
+        return beat != null && beat.newest() != null && train.isAtOrBefore(position)
+                ? beat.without(train.uploaded(), allowsEcho())
+                : null;
     }
 
     /** Followers read no further than this, which keeps them in step with the beats. */
@@ -109,26 +136,29 @@ public final class Feed {
         return Objects.requireNonNullElse(beats.higherKey(position), end);
     }
 
-    private void keep(long from, Read.Found found) {
-        // If the log has just been repacked, the first block reaches back into the beat before, and cannot follow it.
-        if (Blocks.writeCount(found.blocks()) != found.next() - from) {
-            return;
-        }
-        long sizeBytes =
-                found.blocks().stream().mapToLong(block -> block.bytes().length).sum();
-        beats.put(from, new Beat(found.blocks(), found.next(), sizeBytes));
-        keptBytes += sizeBytes;
+    private void keep(long from, Beat beat) {
+        beats.put(from, beat);
+        keptBytes += beat.sizeBytes();
         while (beats.size() > MOST_BEATS
                 || (beats.size() > 1 && keptBytes > context.log().limits().segmentBytes())) {
             keptBytes -= beats.pollFirstEntry().getValue().sizeBytes();
         }
     }
 
-    private Read join(long from, long to) {
+    private Joined join(long from, Extent log, List<Tag> independent, boolean allowsEcho) {
         var nothing = context.coverage(ClockMap.EMPTY);
-        Read read = context.log().read(from, to, nothing, 4 * context.tuning().readBytes());
-        return read instanceof Read.Found(var blocks, long next)
-                ? new Read.Found(List.copyOf(new Packer(context.lineage(), "", false).pack(blocks, nothing)), next)
-                : read;
+        Read read = context.log()
+                .read(from, log.end(), nothing, 4 * context.tuning().readBytes());
+        if (!(read instanceof Read.Found(var logged, long next))) {
+            // Each stream will find that out for itself.
+            return new Joined(log.end(), null);
+        }
+        // If the log has just been repacked, the first block reaches back into the beat before, and cannot follow it.
+        if (Blocks.writeCount(logged) != next - from) {
+            return new Joined(next, null);
+        }
+        List<Block> blocks = List.copyOf(Beat.arrange(logged, independent, allowsEcho));
+        ClockMap newest = next == log.end() ? log.newest() : null;
+        return new Joined(next, new Beat(blocks, next, newest, confirmations.ownPartOf(blocks)));
     }
 }

@@ -14,6 +14,7 @@ import tideline.clock.Verdict;
 import tideline.log.Extent;
 import tideline.sync.CatchUpMethod;
 import tideline.sync.Event;
+import tideline.sync.Role;
 import tideline.sync.local.Context;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Ancestry;
@@ -46,6 +47,10 @@ public final class Outbound {
     private final Context context;
     private final Peer peer;
     private final Common common;
+
+    /** Kept up only for a train, since a depot sends thousands of writers at a time. */
+    private final PeerFrontier frontier;
+
     private long stream;
     private @Nullable Resume resume;
     private @Nullable Pending pending;
@@ -61,6 +66,7 @@ public final class Outbound {
         this.context = source.context();
         this.peer = peer;
         this.common = common;
+        this.frontier = new PeerFrontier(context);
     }
 
     public void on(ToSource message) {
@@ -73,6 +79,7 @@ public final class Outbound {
             case Request request -> {
                 close();
                 stream = request.stream();
+                frontier.peerHolds(request.newest());
                 pending = new Pending(
                         request, resume != null && resume.stream() == stream ? resume : null, heldBy(request.newest()));
                 resume = null;
@@ -107,11 +114,22 @@ public final class Outbound {
 
     /** The peer has sent these writes, so it must not be sent them back. */
     public void credit(Spans spans) {
+        if (peer.role() == Role.TRAIN) {
+            frontier.peerUploaded(spans);
+        }
         credit(held -> held.add(spans));
     }
 
     public void credit(ClockMap map) {
+        if (peer.role() == Role.TRAIN) {
+            frontier.peerHolds(map);
+        }
         credit(held -> held.add(map));
+    }
+
+    /** The peer will not upload what a map says that this replica has, so it may hold any of that unannounced. */
+    public void noteMapSent() {
+        frontier.moveToEndOfLog();
     }
 
     public void announce(long logEnd) {
@@ -206,15 +224,17 @@ public final class Outbound {
             }
         }
         pending = null;
+        frontier.moveToEndOfLog();
         source.confirmations().confirm(held);
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
         long missing = given.missingWrites();
         long relayed = missing - held.countMissing(source.confirmations().written());
         Need need = Need.of(given, held, resumed, extent, source.snapshots().hasRoom());
         transfer = switch (need.plan()) {
-            case DELTA -> new DeltaSender(source, peer, stream, need, missing, extent.end());
+            case DELTA -> new DeltaSender(source, peer, frontier, stream, need, missing, extent.end());
             case TAIL ->
-                new DeltaSender(source, peer, stream, need, need.held().countMissing(extent.newest()), extent.end());
+                new DeltaSender(
+                        source, peer, frontier, stream, need, need.held().countMissing(extent.newest()), extent.end());
             case SNAPSHOT -> new SnapshotSender(source, peer, request, need, missing);
             case DIVERGED -> null;
         };

@@ -14,9 +14,12 @@ import tideline.record.block.Blocks;
  *
  * @param allowsEcho whether a block may go whole although a hundredth of it is the peer's own. Nearly every live block
  *     holds a write or two of each train, and a depot cannot afford to rebuild it for each.
+ * @param betweenDepots whether bytes matter less than work. Each write is relayed over several such links, and would
+ *     otherwise be packed again for every one.
  */
-record Packer(Lineage lineage, String peer, boolean allowsEcho) {
+record Packer(Lineage lineage, String peer, boolean allowsEcho, boolean betweenDepots) {
     private static final int LARGE_WRITES = 2_000;
+    private static final int LARGE_WRITES_BETWEEN_DEPOTS = 200;
     private static final int LARGE_BYTES = 64 << 10;
     private static final int LARGE_RAW_BYTES = 1 << 20;
 
@@ -30,7 +33,7 @@ record Packer(Lineage lineage, String peer, boolean allowsEcho) {
                 continue;
             }
             boolean whole = overlap == 0 || isEcho(block.spans(), overlap, held);
-            if (whole && isLarge(block)) {
+            if (whole && isLarge(block, betweenDepots ? LARGE_WRITES_BETWEEN_DEPOTS : LARGE_WRITES)) {
                 packed.addAll(join(run, runIsWhole, held));
                 packed.add(block);
                 run = new ArrayList<>();
@@ -44,8 +47,27 @@ record Packer(Lineage lineage, String peer, boolean allowsEcho) {
         return packed;
     }
 
-    private static boolean isLarge(Block block) {
-        return block.writeCount() >= LARGE_WRITES
+    /** Joins each run of small blocks, for a peer that lacks them all. */
+    static List<Block> joinSmall(List<Block> blocks) {
+        List<Block> packed = new ArrayList<>();
+        int runStart = 0;
+        for (int i = 0; i < blocks.size(); i++) {
+            if (isLarge(blocks.get(i), LARGE_WRITES)) {
+                packed.addAll(Blocks.join(blocks.subList(runStart, i)));
+                packed.add(blocks.get(i));
+                runStart = i + 1;
+            }
+        }
+        packed.addAll(Blocks.join(blocks.subList(runStart, blocks.size())));
+        return packed;
+    }
+
+    static boolean isSmallEcho(long echoedWrites, long allWrites) {
+        return echoedWrites * 100 <= allWrites;
+    }
+
+    private static boolean isLarge(Block block, int largeWrites) {
+        return block.writeCount() >= largeWrites
                 || block.bytes().length >= LARGE_BYTES
                 || block.rawBytes() >= LARGE_RAW_BYTES;
     }
@@ -55,7 +77,7 @@ record Packer(Lineage lineage, String peer, boolean allowsEcho) {
     }
 
     private boolean isEcho(Spans spans, long overlap, Coverage held) {
-        if (!allowsEcho || overlap * 100 > spans.writeCount()) {
+        if (!allowsEcho || !isSmallEcho(overlap, spans.writeCount())) {
             return false;
         }
         for (int i = 0; i < spans.size(); i++) {

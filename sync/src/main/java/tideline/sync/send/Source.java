@@ -27,7 +27,7 @@ public record Source(
                 upkeep,
                 new Admission(context, context.tuning().deltaSlots()),
                 new Admission(context, context.tuning().snapshotSlots()),
-                new Feed(context),
+                new Feed(context, confirmations),
                 new Snapshots(context));
     }
 }
