@@ -99,9 +99,13 @@ public final class Log implements AutoCloseable {
         }
     }
 
-    /** Gives one more sealed segment its turn to be rewritten with large blocks. False if none was waiting. */
-    public boolean repack() {
-        return sealedFiles.repackNext();
+    /**
+     * Gives one more sealed segment its turn to be rewritten with large blocks. False if none was waiting.
+     *
+     * @param largeWrites a block of so many writes is left as it is
+     */
+    public boolean repack(int largeWrites) {
+        return sealedFiles.repackNext(new Repacking(largeWrites));
     }
 
     /** A position at or before the first write that {@code held} lacks. Does no IO. */

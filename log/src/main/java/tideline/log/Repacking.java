@@ -6,17 +6,14 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 
 /** Joins a segment's small blocks, which compress badly, and leaves its large ones as they are. */
-final class Repacking {
-    private static final int LARGE_WRITES = 1 << 15;
+record Repacking(int largeWrites) {
     private static final int LARGE_RAW_BYTES = 3 << 20;
 
     /** Bounds the memory that joining takes, since a segment may decode to a thousand times its size. */
     private static final int MOST_JOINED_RAW_BYTES = 16 << 20;
 
-    private Repacking() {}
-
     /** Whether a quarter of the bytes are in small blocks that have a small block before them. */
-    static boolean isWorthwhile(List<Block> blocks) {
+    boolean isWorthwhile(List<Block> blocks) {
         long allBytes = 0;
         long joinableBytes = 0;
         for (int i = 0; i < blocks.size(); i++) {
@@ -27,7 +24,7 @@ final class Repacking {
         return joinableBytes > allBytes / 4;
     }
 
-    static List<Block> of(List<Block> blocks) {
+    List<Block> of(List<Block> blocks) {
         List<Block> repacked = new ArrayList<>();
         for (int from = 0; from < blocks.size(); ) {
             List<Block> run = blocks.subList(from, endOfRun(blocks, from));
@@ -37,7 +34,7 @@ final class Repacking {
         return repacked;
     }
 
-    private static int endOfRun(List<Block> blocks, int from) {
+    private int endOfRun(List<Block> blocks, int from) {
         int end = from;
         long rawBytes = 0;
         while (end < blocks.size() && isSmall(blocks.get(end)) && rawBytes < MOST_JOINED_RAW_BYTES) {
@@ -46,7 +43,7 @@ final class Repacking {
         return Math.max(end, from + 1);
     }
 
-    private static boolean isSmall(Block block) {
-        return block.writeCount() < LARGE_WRITES && block.rawBytes() < LARGE_RAW_BYTES;
+    private boolean isSmall(Block block) {
+        return block.writeCount() < largeWrites && block.rawBytes() < LARGE_RAW_BYTES;
     }
 }

@@ -38,7 +38,7 @@ final class SealedFiles {
     }
 
     /** False if every sealed segment has had its turn. */
-    boolean repackNext() {
+    boolean repackNext(Repacking repacking) {
         Index index = catalog.index();
         nextToRepack = Math.max(nextToRepack, index.first().number());
         if (nextToRepack == index.open().number()) {
@@ -48,8 +48,8 @@ final class SealedFiles {
                 index.sealed().get((int) (nextToRepack++ - index.first().number()));
         try {
             List<Block> blocks = blocksOf(segment);
-            if (Repacking.isWorthwhile(blocks)) {
-                rewrite(segment, Repacking.of(blocks));
+            if (repacking.isWorthwhile(blocks)) {
+                rewrite(segment, repacking.of(blocks));
             }
         } catch (DiskFullException | MalformedException _) {
             // The segment serves as it is, and whoever reads a damaged part is told so.

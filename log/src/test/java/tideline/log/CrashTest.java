@@ -112,7 +112,7 @@ class CrashTest {
                 case 0 -> disk.failNextSync();
                 case 1 -> disk.capacity(disk.usedBytes() + random.nextInt(300));
                 case 2, 3, 4, 5 -> disk.capacity(Long.MAX_VALUE);
-                case 6, 7, 8 -> log.repack();
+                case 6, 7, 8 -> log.repack(Block.MAX_WRITES / 2);
                 case 9, 10, 11 -> log.truncate(wallMillis, KEEP_NOTHING);
                 case 12, 13, 14 -> log.maintain(wallMillis);
                 default -> append(log);

@@ -14,6 +14,7 @@ import tideline.clock.ByteWriter;
 import tideline.clock.Lineage;
 import tideline.log.memory.MemoryDisk;
 import tideline.record.Write;
+import tideline.record.block.Block;
 
 class DamageTest {
     private static final LogLimits LIMITS = new LogLimits(100_000, Long.MAX_VALUE, 1024);
@@ -27,7 +28,7 @@ class DamageTest {
         for (int i = 0; i < 20; i++) {
             log.append(history.next(2), 0);
         }
-        log.repack();
+        log.repack(Block.MAX_WRITES / 2);
     }
 
     @Test

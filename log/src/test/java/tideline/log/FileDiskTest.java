@@ -28,7 +28,8 @@ class FileDiskTest {
         try (Log log = Log.open(new FileDisk(folder.resolve("log")), new Lineage(), LIMITS);
                 var threads = Executors.newCachedThreadPool()) {
             var appending = CompletableFuture.runAsync(() -> commits.forEach(blocks -> append(log, blocks)), threads);
-            var repacking = CompletableFuture.runAsync(() -> until(appending, log::repack), threads);
+            var repacking =
+                    CompletableFuture.runAsync(() -> until(appending, () -> log.repack(Block.MAX_WRITES / 2)), threads);
             until(appending, () -> checkFromTheStart(log));
             CompletableFuture.allOf(appending, repacking).join();
         }

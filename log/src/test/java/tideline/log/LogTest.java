@@ -116,7 +116,7 @@ class LogTest {
         append(100);
         log.read(0, 10, history.heldAt(0), 1 << 20);
         log.read(0, 10, history.heldAt(0), 1 << 20);
-        while (log.repack()) {}
+        while (log.repack(Block.MAX_WRITES / 2)) {}
 
         Read.Found found = assertInstanceOf(Read.Found.class, log.read(0, 500, history.heldAt(0), 1 << 20));
         assertEquals(found.next(), Blocks.writeCount(found.blocks()));
@@ -126,11 +126,11 @@ class LogTest {
     void repackingShrinksSegmentsAndKeepsPositions() {
         append(300);
         long sizeBefore = log.extent().sizeBytes();
-        while (log.repack()) {}
+        while (log.repack(Block.MAX_WRITES / 2)) {}
         assertTrue(log.extent().sizeBytes() < sizeBefore / 2);
 
         reopen();
-        assertFalse(log.repack());
+        assertFalse(log.repack(Block.MAX_WRITES / 2));
         assertEquals(history.tags(0, 1500), readAll(log));
         Read.Found found = assertInstanceOf(Read.Found.class, log.read(700, 701, history.heldAt(700), 1));
         Block block = found.blocks().getFirst();

@@ -6,12 +6,19 @@ import tideline.log.Log;
 import tideline.log.Read;
 import tideline.log.Retention;
 import tideline.record.DiskFullException;
+import tideline.record.block.Block;
 import tideline.sync.Event;
 import tideline.sync.host.Lane;
 
 /** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, repacks and mends it. */
 public final class Upkeep {
     private static final long RETRY_MILLIS = 500;
+
+    /** A depot's blocks go over many slow links, so it packs them as tightly as it can. */
+    private static final int DEPOT_BLOCK_WRITES = Block.MAX_WRITES / 2;
+
+    /** A train's are seldom read again. Packing its depot's beats once more would cost as much as applying them. */
+    private static final int TRAIN_BLOCK_WRITES = 1_000;
 
     private final Context context;
     private final Leases leases;
@@ -118,7 +125,7 @@ public final class Upkeep {
             if (flush) {
                 context.store().flush();
             }
-            return context.log().repack();
+            return context.log().repack(context.isDepot() ? DEPOT_BLOCK_WRITES : TRAIN_BLOCK_WRITES);
         } catch (DiskFullException _) {
             return false;
         }
