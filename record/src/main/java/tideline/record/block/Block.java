@@ -1,6 +1,8 @@
 package tideline.record.block;
 
+import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,8 +33,11 @@ public final class Block {
     private final int writeCount;
     private final int bodyOffset;
 
-    /** What {@link #verify} decoded, until someone takes it. Threads that race for it may both get it. */
-    private volatile @Nullable SoftReference<Batch> spare;
+    /**
+     * What {@link #verify} decoded. Once someone has taken it, it lasts only until the next collection, which is
+     * usually long enough for a depot's store and its feed to share it.
+     */
+    private volatile @Nullable Reference<Batch> spare;
 
     private Block(byte[] bytes, Header header, int bodyOffset) {
         this.bytes = bytes;
@@ -111,9 +116,9 @@ public final class Block {
      * for nothing.
      */
     public Batch batch() {
-        SoftReference<Batch> kept = spare;
-        spare = null;
+        Reference<Batch> kept = spare;
         Batch batch = kept == null ? null : kept.get();
+        spare = batch == null ? null : new WeakReference<>(batch);
         return batch == null ? decode() : batch;
     }
 

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.sync.host.Lane;
 
 /**
@@ -19,6 +20,12 @@ public final class Applier {
     private static final long GATHER_MILLIS = 1_000;
     private static final long RETRY_MILLIS = 500;
 
+    /** Each batch earns a rest in which the next can gather. Below 10,000 writes a second the rests die away. */
+    private static final long WRITES_TO_A_MILLI_OF_REST = 10;
+
+    /** Under a feed's beat, so that a train shows each beat as it comes. */
+    private static final long MOST_REST_MILLIS = 150;
+
     /** One block, since a small message of blocks that compress well can be gigabytes once decoded. */
     private record Logged(Block block, long logEnd) {}
 
@@ -27,6 +34,7 @@ public final class Applier {
     private final List<Logged> applying = new ArrayList<>();
     private long waitingBytes;
     private long waitingSinceMillis;
+    private long restUntilMillis = Long.MIN_VALUE;
     private boolean moreIsComing;
 
     public Applier(Context context) {
@@ -47,7 +55,8 @@ public final class Applier {
 
     public void applyNext() {
         boolean gathering = moreIsComing && hasRoom() && context.nowMillis() - waitingSinceMillis < GATHER_MILLIS;
-        if (waiting.isEmpty() || !applying.isEmpty() || gathering) {
+        boolean resting = hasRoom() && context.nowMillis() < restUntilMillis;
+        if (waiting.isEmpty() || !applying.isEmpty() || gathering || resting) {
             return;
         }
         for (long bytes = 0; bytes < context.store().batchLimitBytes() && !waiting.isEmpty(); ) {
@@ -56,7 +65,9 @@ public final class Applier {
             bytes += next.block().rawBytes();
             waitingBytes -= next.block().rawBytes();
         }
-        apply(applying.stream().map(Logged::block).toList());
+        List<Block> blocks = applying.stream().map(Logged::block).toList();
+        apply(blocks);
+        rest(Blocks.writeCount(blocks));
         context.changed();
     }
 
@@ -73,6 +84,14 @@ public final class Applier {
         for (Block block : blocks) {
             waiting.add(new Logged(block, logEnd));
             waitingBytes += block.rawBytes();
+        }
+    }
+
+    private void rest(long writesApplied) {
+        long restMillis = Math.min(writesApplied / WRITES_TO_A_MILLI_OF_REST, MOST_REST_MILLIS);
+        restUntilMillis = context.nowMillis() + restMillis;
+        if (restMillis > 0) {
+            context.loop().schedule(restMillis, this::applyNext);
         }
     }
 

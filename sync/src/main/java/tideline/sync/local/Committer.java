@@ -22,6 +22,9 @@ public final class Committer {
     private static final long MAX_REMOTE_BYTES = 1 << 20;
     private static final long RETRY_MILLIS = 500;
 
+    /** A depot's trains send hundreds of tiny blocks a second. One stream alone sends less often, and never waits. */
+    private static final long GATHER_MILLIS = 25;
+
     private record Request(List<Edit> edits, Consumer<WriteOutcome> done) {}
 
     private sealed interface Attempt {}
@@ -48,6 +51,8 @@ public final class Committer {
     private boolean deliveriesHeld;
     private boolean diskFull;
     private boolean measuringRoom;
+    private boolean wakeIsScheduled;
+    private long gatherUntilMillis;
     private long roomWhenFullBytes;
     private long retryDeliveriesMillis;
 
@@ -55,6 +60,7 @@ public final class Committer {
         this.context = context;
         this.scribe = new Scribe(context);
         this.applier = applier;
+        this.gatherUntilMillis = context.nowMillis();
         this.confirmations = confirmations;
     }
 
@@ -122,13 +128,14 @@ public final class Committer {
         // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
         // And one that has just waited for a slice of a backlog does not wait for another.
         boolean alone = !group.isEmpty() && (diskFull || tookBacklog);
-        List<Delivery> slice = alone ? List.of() : takeDeliveries();
+        List<Delivery> slice = alone || (group.isEmpty() && isGathering()) ? List.of() : takeDeliveries();
         tookBacklog = slice.stream().anyMatch(Delivery::backlog);
         if (group.isEmpty() && slice.isEmpty()) {
             return;
         }
         committing = true;
         logging = slice;
+        gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : context.nowMillis() + GATHER_MILLIS;
         List<List<Edit>> edits = group.stream().map(Request::edits).toList();
         long wallMillis = context.loop().wallMillis();
         context.loop().offload(Lane.COMMIT, () -> tryCommit(edits, slice, wallMillis), attempt -> {
@@ -142,6 +149,25 @@ public final class Committer {
             context.changed();
             commitNext();
         });
+    }
+
+    /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */
+    private boolean isGathering() {
+        long leftMillis = gatherUntilMillis - context.nowMillis();
+        if (leftMillis <= 0
+                || deliveries.isEmpty()
+                || deliveries.getLast().backlog()
+                || deliveries.getFirst().backlog()) {
+            return false;
+        }
+        if (!wakeIsScheduled) {
+            wakeIsScheduled = true;
+            context.loop().schedule(leftMillis, () -> {
+                wakeIsScheduled = false;
+                commitNext();
+            });
+        }
+        return true;
     }
 
     private Attempt tryCommit(List<List<Edit>> edits, List<Delivery> slice, long wallMillis) {

@@ -27,6 +27,11 @@ import tideline.sync.wire.Peer;
 final class DeltaReceiver implements Intake, Delivery.Origin {
     private static final long STAMPS_AHEAD_MILLIS = 60_000;
 
+    /** Verifying so little takes the loop less time than waking another thread would. */
+    private static final int TINY_BYTES = 1 << 10;
+
+    private static final int TINY_RAW_BYTES = 8 << 10;
+
     private sealed interface Checked {}
 
     private record Sound(List<Block> blocks) implements Checked {}
@@ -84,8 +89,9 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         Arrival arrival = new Arrival(writes);
         credit.received(arrival.sizeBytes);
         arrivals.add(arrival);
-        if (writes.blocks().isEmpty()) {
-            onChecked(arrival, new Sound(List.of()));
+        boolean isTiny = !writes.backlog() && arrival.sizeBytes <= TINY_BYTES && rawBytes(writes) <= TINY_RAW_BYTES;
+        if (isTiny || writes.blocks().isEmpty()) {
+            onChecked(arrival, check(writes.blocks()));
         } else {
             Lane lane = writes.backlog() ? Lane.BULK : Lane.LIVE;
             context.loop().offload(lane, () -> check(writes.blocks()), checked -> onChecked(arrival, checked));
@@ -139,6 +145,13 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         closed = true;
         arrivals.clear();
         sink.committer().dropOrphans();
+    }
+
+    private static long rawBytes(Writes writes) {
+        return writes.blocks().stream()
+                .map(Block::parse)
+                .mapToLong(Block::rawBytes)
+                .sum();
     }
 
     private Checked check(List<byte[]> encoded) {
