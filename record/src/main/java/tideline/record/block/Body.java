@@ -32,7 +32,7 @@ final class Body {
     static Batch read(Header header, Unpacker unpacker) {
         // A character of a name counts once in rawBytes, and may take three bytes.
         int maxLiteralBytes = (int) Math.min(3L * header.rawBytes(), Block.MAX_BYTES);
-        TextReader reader = new TextReader(unpacker, maxLiteralBytes, header.rawBytes());
+        TextReader reader = new TextReader(unpacker, maxLiteralBytes, header.rawBytes(), new TextBuffer());
         Names names = new Names(reader.literalText, reader.literals);
         Layout layout = readLayout(names, (int) header.spans().writeCount(), unpacker);
         MalformedException.unless(layout.rawBytes() <= header.rawBytes(), "more fields than the block declares");

@@ -12,10 +12,10 @@ public final class ColumnReader implements AutoCloseable {
     private final TextReader texts;
 
     /** Holds nothing that needs closing unless it returns. */
-    public ColumnReader(byte[] packed) {
+    public ColumnReader(byte[] packed, TextBuffer buffer) {
         unpacker = new Unpacker(packed, 0, packed.length);
         try {
-            texts = new TextReader(unpacker, Block.MAX_BYTES, Block.MAX_BYTES);
+            texts = new TextReader(unpacker, Block.MAX_BYTES, Block.MAX_BYTES, buffer);
         } catch (MalformedException e) {
             unpacker.close();
             throw e;
@@ -37,7 +37,7 @@ public final class ColumnReader implements AutoCloseable {
 
     /** Of its text and literals. */
     public long heapBytes() {
-        return (long) texts.text.length + texts.literalText.length;
+        return (long) texts.textBytes + texts.literalText.length;
     }
 
     public ByteReader plain() {

@@ -15,18 +15,23 @@ final class TextReader {
     final ByteReader literals;
 
     final byte[] text;
+
+    /** As much as the columns say that they make. */
+    final int textBytes;
+
     Origins origins = Origins.unknown(new int[0]);
     private final Allowance allowance = new Allowance();
     private int depth;
     private int end;
 
     /** Reads the two sizes and the literals, which come before all columns. */
-    TextReader(Unpacker unpacker, int maxLiteralBytes, int maxTextBytes) {
+    TextReader(Unpacker unpacker, int maxLiteralBytes, int maxTextBytes, TextBuffer buffer) {
         int literalBytes = (int) unpacker.in.upTo(maxLiteralBytes);
         this.unpacker = unpacker;
         this.literalText = new byte[literalBytes + Slices.SLACK];
         this.literals = new ByteReader(literalText, 0, literalBytes);
-        this.text = new byte[(int) unpacker.in.upTo(maxTextBytes) + Slices.SLACK];
+        this.textBytes = (int) unpacker.in.upTo(maxTextBytes);
+        this.text = buffer.atLeast(textBytes + Slices.SLACK);
         unpacker.bytes(literalText, literalBytes);
     }
 

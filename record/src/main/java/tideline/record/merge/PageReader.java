@@ -7,6 +7,7 @@ import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.record.block.Block;
 import tideline.record.block.ColumnReader;
+import tideline.record.block.TextBuffer;
 import tideline.record.block.TextColumn;
 
 /**
@@ -36,11 +37,12 @@ public final class PageReader {
     /**
      * @param claimed the writes of the snapshot's map, which the entries are said to come from
      * @param highestStamp claimed for those writes
+     * @param buffer is used only within each call, so all the pages that one thread reads can share it
      */
-    public PageReader(byte[] packed, Heads heads, Coverage claimed, long highestStamp) {
+    public PageReader(byte[] packed, Heads heads, Coverage claimed, long highestStamp, TextBuffer buffer) {
         this.claimed = claimed;
         this.highestStamp = highestStamp;
-        in = new ColumnReader(packed);
+        in = new ColumnReader(packed, buffer);
         try (in) {
             clocks = PageClocks.readFrom(in.plain(), heads);
             int rows = (int) in.plain().upTo(ColumnReader.MAX_ROWS);
@@ -61,7 +63,7 @@ public final class PageReader {
         }
     }
 
-    /** Roughly what it keeps on the heap. */
+    /** Roughly what it and its largest row can take of the heap. */
     public long heapBytes() {
         return in.heapBytes() + (long) HEAP_BYTES_PER_ENTRY * (entryCounts.length + groupNumbers.length);
     }

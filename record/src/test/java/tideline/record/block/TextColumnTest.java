@@ -147,7 +147,7 @@ class TextColumnTest {
     }
 
     private static List<String> unpack(byte[] packed, int count, BiFunction<ColumnReader, Integer, TextColumn> read) {
-        try (ColumnReader reader = new ColumnReader(packed)) {
+        try (ColumnReader reader = new ColumnReader(packed, new TextBuffer())) {
             reader.origins(1, new int[count], new long[count]);
             return IntStream.range(0, count)
                     .mapToLong(read.apply(reader, count)::next)

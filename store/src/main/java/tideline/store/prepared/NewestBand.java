@@ -77,10 +77,9 @@ final class NewestBand implements AutoCloseable {
 
     private void addFromStore(byte[] key) {
         store.readFrom(key, row -> {
-            if (!row.next() || !Arrays.equals(row.keyBytes(), key)) {
-                throw new IllegalStateException("the store lacks a row that was flushed");
+            if (row.next() && Arrays.equals(row.keyBytes(), key)) {
+                add(row);
             }
-            add(row);
             return row;
         });
     }

@@ -22,7 +22,15 @@ public final class MergedCursor extends Cursor {
     private final ByteWriter row = new ByteWriter(256);
     private final Joined joined = new Joined();
 
+    private final int unreducedBytes;
+
     public MergedCursor(List<Cursor> cursors) {
+        this(cursors, 0);
+    }
+
+    /** @param unreducedBytes the entries of rows that share a key are merely joined, if they come to no more than this */
+    public MergedCursor(List<Cursor> cursors, int unreducedBytes) {
+        this.unreducedBytes = unreducedBytes;
         inputs = new Cursor[Math.max(1, cursors.size())];
         losers = new int[inputs.length];
         heads = new long[HEAD_WORDS * inputs.length];
@@ -47,11 +55,14 @@ public final class MergedCursor extends Cursor {
             row.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
             lowest = advance(lowest);
         }
-        if (lowest != null && hasSameKey(lowest, keySize)) {
-            join(lowest, keySize);
-        } else {
-            show(row.buffer(), 0, keySize, row.size());
+        for (; lowest != null && hasSameKey(lowest, keySize); lowest = advance(lowest)) {
+            if (lowest.large() != null || row.size() + lowest.stateSize() > unreducedBytes) {
+                join(lowest, keySize);
+                return true;
+            }
+            row.raw(lowest.bytes(), lowest.stateFrom(), lowest.stateSize());
         }
+        show(row.buffer(), 0, keySize, row.size());
         return true;
     }
 

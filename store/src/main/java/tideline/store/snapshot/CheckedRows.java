@@ -13,14 +13,25 @@ import tideline.record.merge.PageReader;
 import tideline.store.run.Cursor;
 import tideline.store.run.Keys;
 
-/** The rows of consecutive pages from a peer, provided that their keys are legal and ascend. */
+/**
+ * The rows of consecutive pages from a peer, provided that their keys are legal and ascend. It decodes a batch at a
+ * time, since a page's columns would not stay in the cache while dozens of other pages took turns with it.
+ */
 final class CheckedRows extends Cursor {
-    private final Iterator<PageReader> pages;
-    private @Nullable PageReader page;
-    private ByteWriter shown = new ByteWriter();
-    private ByteWriter spare = new ByteWriter();
+    private static final int BATCH_ROWS = 1024;
+    static final int BATCH_BYTES = BATCH_ROWS * 96;
 
-    /** In the key shown. A collection is checked only when it changes. */
+    private final Iterator<PageReader> pages;
+    private final ByteWriter batch = new ByteWriter();
+
+    /** Where each row's key and entries start, and then where the last ends. */
+    private final int[] bounds = new int[2 * BATCH_ROWS + 1];
+
+    private @Nullable PageReader page;
+    private int rows;
+    private int nextRow;
+
+    /** In the last key. A collection is checked only when it changes. */
     private int idFrom;
 
     CheckedRows(Iterator<PageReader> pages) {
@@ -29,31 +40,59 @@ final class CheckedRows extends Cursor {
 
     @Override
     public boolean next() {
-        while (page == null || !page.hasNext()) {
-            if (!pages.hasNext()) {
-                return false;
-            }
-            page = pages.next();
+        if (nextRow == rows && !decodeBatch()) {
+            return false;
         }
-        ByteWriter row = spare;
-        row.clear();
-        int keySize = page.next(row);
-        checkKey(row.buffer(), keySize);
-        show(row.buffer(), 0, keySize, row.size());
-        spare = shown;
-        shown = row;
+        int at = 2 * nextRow++;
+        show(batch.buffer(), bounds[at], bounds[at + 1], bounds[at + 2]);
         return true;
     }
 
-    private void checkKey(byte[] key, int size) {
-        MalformedException.unless(
-                Arrays.compareUnsigned(bytes(), 0, keySize(), key, 0, size) < 0, "keys are out of order");
-        if (idFrom == 0 || idFrom > size || !Arrays.equals(bytes(), 0, idFrom, key, 0, idFrom)) {
-            idFrom = Keys.idFrom(key, 0, size);
-            MalformedException.unless(Key.isCollection(new String(key, 0, idFrom - 1, UTF_8)), "illegal collection");
+    private boolean decodeBatch() {
+        byte[] lastKey = keyBytes();
+        batch.clear();
+        batch.raw(lastKey);
+        int lastFrom = 0;
+        int lastTo = lastKey.length;
+        nextRow = 0;
+        for (rows = 0;
+                rows < BATCH_ROWS && batch.size() < BATCH_BYTES && pageWithRows() instanceof PageReader open;
+                rows++) {
+            int from = batch.size();
+            int to = from + open.next(batch);
+            checkKey(batch.buffer(), lastFrom, lastTo, from, to);
+            bounds[2 * rows] = lastFrom = from;
+            bounds[2 * rows + 1] = lastTo = to;
         }
-        int idSize = size - idFrom;
+        bounds[2 * rows] = batch.size();
+        return rows > 0;
+    }
+
+    private @Nullable PageReader pageWithRows() {
+        while (page == null || !page.hasNext()) {
+            if (!pages.hasNext()) {
+                return null;
+            }
+            page = pages.next();
+        }
+        return page;
+    }
+
+    private void checkKey(byte[] keys, int lastFrom, int lastTo, int from, int to) {
+        int shared = Arrays.mismatch(keys, lastFrom, lastTo, keys, from, to);
         MalformedException.unless(
-                idSize > 0 && idSize <= Key.MAX_ID_BYTES && Syntax.isUtf8(key, idFrom, idSize), "illegal id");
+                shared >= 0
+                        && from + shared < to
+                        && (lastFrom + shared == lastTo
+                                || Byte.compareUnsigned(keys[lastFrom + shared], keys[from + shared]) < 0),
+                "keys are out of order");
+        if (idFrom == 0 || shared < idFrom) {
+            idFrom = Keys.idFrom(keys, from, to) - from;
+            MalformedException.unless(
+                    Key.isCollection(new String(keys, from, idFrom - 1, UTF_8)), "illegal collection");
+        }
+        int idSize = to - from - idFrom;
+        MalformedException.unless(
+                idSize > 0 && idSize <= Key.MAX_ID_BYTES && Syntax.isUtf8(keys, from + idFrom, idSize), "illegal id");
     }
 }

@@ -12,6 +12,7 @@ import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.block.Block;
+import tideline.record.block.TextBuffer;
 import tideline.record.merge.Heads;
 import tideline.record.merge.PageReader;
 import tideline.store.rocks.Staging;
@@ -121,8 +122,9 @@ final class ChunkTaker {
 
     private Cursor rowsOf(List<byte[]> packed) {
         Coverage claimed = new Coverage(lineage, map);
+        TextBuffer buffer = new TextBuffer();
         return new CheckedRows(packed.stream()
-                .map(page -> new PageReader(page, heads, claimed, highestStamp))
+                .map(page -> new PageReader(page, heads, claimed, highestStamp, buffer))
                 .iterator());
     }
 }

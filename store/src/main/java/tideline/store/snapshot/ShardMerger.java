@@ -10,6 +10,7 @@ import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
+import tideline.record.block.TextBuffer;
 import tideline.record.merge.Heads;
 import tideline.record.merge.PageReader;
 import tideline.store.rocks.Staging;
@@ -26,6 +27,9 @@ public final class ShardMerger {
 
     /** Pages take about this many times their size once they are open. */
     private static final int EXPANSION = 4;
+
+    /** The bands of one shard hold little that another replaces, and compaction drops that for less than it would cost here. */
+    private static final int UNREDUCED_BYTES = 4 << 10;
 
     private record Page(Heads heads, byte[] packed, int number) {}
 
@@ -102,16 +106,17 @@ public final class ShardMerger {
     /** Pages that do not fit the heap together make several files, and the merge operator finishes the job. */
     private void merge(List<Page> taken, long snapshot, long highestStamp) {
         Coverage coverage = claimed.get();
+        TextBuffer buffer = new TextBuffer();
         List<Cursor> open = new ArrayList<>();
         long heapBytes = 0;
         for (Page page : taken) {
-            PageReader reader = new PageReader(page.packed(), page.heads(), coverage, highestStamp);
+            PageReader reader = new PageReader(page.packed(), page.heads(), coverage, highestStamp, buffer);
             open.add(new CheckedRows(List.of(reader).iterator()));
-            heapBytes += reader.heapBytes();
+            heapBytes += reader.heapBytes() + 2 * CheckedRows.BATCH_BYTES;
             if (heapBytes >= mergeBytes || page.equals(taken.getLast())) {
                 // It says which pages, since a restart with another heap divides them differently.
                 String name = "%016x-%d-to-%d".formatted(snapshot, page.number() + 1 - open.size(), page.number());
-                staging.writeCached(name, () -> new MergedCursor(open));
+                staging.writeCached(name, () -> new MergedCursor(open, UNREDUCED_BYTES));
                 open.clear();
                 heapBytes = 0;
             }

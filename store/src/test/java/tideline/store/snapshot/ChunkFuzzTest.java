@@ -23,6 +23,7 @@ import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.block.TextBuffer;
 import tideline.record.merge.Entries;
 import tideline.record.merge.Heads;
 import tideline.record.merge.Origin;
@@ -97,7 +98,7 @@ class ChunkFuzzTest {
     }
 
     private static PageReader unpack(byte[] packed) {
-        return new PageReader(packed, new Heads(MAP), new Coverage(new Lineage(), MAP), 1L << 40);
+        return new PageReader(packed, new Heads(MAP), new Coverage(new Lineage(), MAP), 1L << 40, new TextBuffer());
     }
 
     private static byte[] pageOf(int writes) {
