@@ -13,6 +13,9 @@ public sealed interface Event {
     /** The two replicas met, and one would not have the other. */
     record Refused(String peer, String reason) implements Event {}
 
+    /** So many bytes of a message had crossed before a cut, and were not sent again. */
+    record PayloadResumed(String peer, int keptBytes) implements Event {}
+
     record VerdictGiven(String peer, Verdict verdict) implements Event {}
 
     record VerdictReceived(String peer, Verdict verdict) implements Event {}
@@ -68,6 +71,8 @@ public sealed interface Event {
                 "link to %s %s is up, at version %d".formatted(role, peer, version);
             case LinkDown(var peer, var reason) -> "link to %s is down: %s".formatted(peer, reason);
             case Refused(var peer, var reason) -> "no link with %s: %s".formatted(peer, reason);
+            case PayloadResumed(var peer, var bytes) ->
+                "resumed a message from %s after %d bytes".formatted(peer, bytes);
             case VerdictGiven(var peer, var verdict) -> "verdict for %s: %s".formatted(peer, explain(verdict));
             case VerdictReceived(var peer, var verdict) -> "verdict from %s: %s".formatted(peer, explain(verdict));
             case LeaseBroken(var peer) -> "the log was cut ahead of the stream to " + peer;

@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             SnapshotBench.class,
             SteadyBench.class,
             RemoteTrainBench.class,
+            FlappingBench.class,
             LocalWritesBench.class,
             ResidueBench.class,
             BlocksBench.class,

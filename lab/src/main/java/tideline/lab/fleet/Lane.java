@@ -1,5 +1,6 @@
 package tideline.lab.fleet;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -8,8 +9,11 @@ final class Lane {
     /** A sender that wakes late may make up this much, or timer slack would lower every cap. */
     private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final long RETRANSMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final LongAdder deliveredBytes = new LongAdder();
     private volatile Shape shape = Shape.UNLIMITED;
+    private volatile double lossShare;
     private boolean cut;
     private long freeAtNanos = System.nanoTime();
 
@@ -19,6 +23,10 @@ final class Lane {
 
     void shape(Shape shape) {
         this.shape = shape;
+    }
+
+    void lose(double shareOfPackets) {
+        lossShare = shareOfPackets;
     }
 
     synchronized boolean isCut() {
@@ -32,7 +40,7 @@ final class Lane {
 
     /** Waits until the far end would have a chunk that was sent at {@code sentAtNanos}. */
     void carry(int bytes, long sentAtNanos) throws InterruptedException {
-        TimeUnit.NANOSECONDS.sleep(sentAtNanos + shape.oneWayNanos() - System.nanoTime());
+        TimeUnit.NANOSECONDS.sleep(sentAtNanos + shape.oneWayNanos() + stallNanos(bytes) - System.nanoTime());
         TimeUnit.NANOSECONDS.sleep(takeTurn(bytes) - System.nanoTime());
         awaitWhole();
         deliveredBytes.add(bytes);
@@ -40,6 +48,17 @@ final class Lane {
 
     long deliveredBytes() {
         return deliveredBytes.sum();
+    }
+
+    /** A chunk is late by a time-out if any of its packets is lost, and by twice as much more if that is lost again. */
+    private long stallNanos(int bytes) {
+        long stall = 0;
+        long timeout = RETRANSMIT_NANOS + 2 * shape.oneWayNanos();
+        double odds = 1 - Math.pow(1 - lossShare, Math.ceilDiv(bytes, Shape.PACKET_BYTES));
+        for (; ThreadLocalRandom.current().nextDouble() < odds; odds = lossShare, timeout *= 2) {
+            stall += timeout;
+        }
+        return stall;
     }
 
     private synchronized long takeTurn(int bytes) {

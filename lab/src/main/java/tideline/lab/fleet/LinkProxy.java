@@ -5,11 +5,13 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A link that can be cut, reset, slowed and metered. A replica is given {@link #address()} as its peer.
+ * A link that can be cut, reset, slowed, made to flap or to lose packets, and metered. A replica is given {@link #address()} as its peer.
  *
  * <p>A cut is a black hole, as in a tunnel: nothing is refused or closed, and neither data nor a close gets through
  * until the link heals. Thread-safe.
@@ -22,6 +24,9 @@ public final class LinkProxy implements AutoCloseable {
     private final Lane out = new Lane();
     private final Lane back = new Lane();
     private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean refusing;
+    private @Nullable Thread flapper;
 
     private LinkProxy(InetSocketAddress target) throws IOException {
         this.target = target;
@@ -64,6 +69,26 @@ public final class LinkProxy implements AutoCloseable {
         back.shape(shape);
     }
 
+    /** From now on the link works for a while, and then resets its connections and all new ones for a while. */
+    public synchronized void flap(Duration up, Duration down) {
+        if (flapper == null) {
+            flapper = Thread.ofVirtual().start(() -> flapUntilInterrupted(up, down));
+        }
+    }
+
+    public synchronized void stopFlapping() {
+        if (flapper != null) {
+            flapper.interrupt();
+            flapper = null;
+        }
+    }
+
+    /** A proxy cannot lose packets, but it can stall as TCP does while it sends one again. 0 ends it. */
+    public void lose(double shareOfPackets) {
+        out.lose(shareOfPackets);
+        back.lose(shareOfPackets);
+    }
+
     /** The bytes delivered so far, above TCP. */
     public long bytes(Direction direction) {
         return lane(direction).deliveredBytes();
@@ -71,6 +96,7 @@ public final class LinkProxy implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        stopFlapping();
         listener.close();
         reset();
     }
@@ -82,11 +108,28 @@ public final class LinkProxy implements AutoCloseable {
         };
     }
 
+    private void flapUntilInterrupted(Duration up, Duration down) {
+        try {
+            while (true) {
+                refusing = false;
+                Thread.sleep(up);
+                refusing = true;
+                reset();
+                Thread.sleep(down);
+            }
+        } catch (InterruptedException _) {
+            refusing = false;
+        }
+    }
+
     private void acceptUntilClosed() {
         try {
             while (true) {
                 Relay relay = new Relay(listener.accept(), out, back);
                 relays.add(relay);
+                if (refusing) {
+                    relay.reset();
+                }
                 Thread.ofVirtual().start(() -> {
                     relay.run(target);
                     relays.remove(relay);

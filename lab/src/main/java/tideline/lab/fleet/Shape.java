@@ -12,7 +12,7 @@ public record Shape(double megabitsPerSecond, int roundTripMillis) {
     public static final Shape UNLIMITED = new Shape(0, 0);
 
     private static final int MAX_CHUNK_BYTES = 128 << 10;
-    private static final int PACKET_BYTES = 1500;
+    static final int PACKET_BYTES = 1500;
     private static final int SOCKET_BUFFER_BYTES = 256 << 10;
     private static final int UNCAPPED_WINDOW_BYTES = 16 << 20;
 

@@ -9,6 +9,9 @@ enum Fault {
     /** All the trains come out of one tunnel together. */
     STORM,
     SLOW_ROUTE,
+    LOSSY_ROUTE,
+    /** A slow route that comes and goes every few seconds, and resets its connections each time. */
+    FLAPPING_ROUTE,
     PAUSE,
     SLOW_LANE,
     KILL,

@@ -63,6 +63,8 @@ final class Nemesis {
             case TUNNEL -> network.isolate(victim);
             case STORM -> isolateTrains();
             case SLOW_ROUTE -> slowRoute(victim, other);
+            case LOSSY_ROUTE -> lossyRoute(victim, peerOf(victim, other));
+            case FLAPPING_ROUTE -> flappingRoute(victim, peerOf(victim, other));
             case PAUSE -> pause(victim);
             case SLOW_LANE -> slowLane(victim);
             case KILL -> restartAfter(victim, victim::kill);
@@ -102,6 +104,28 @@ final class Nemesis {
     private Runnable slowRoute(Machine one, Machine another) {
         fleet.network().setRoute(one, another, new Route(random.nextInt(1500), 1 + random.nextInt(3), 256));
         return () -> fleet.network().resetRoute(one, another);
+    }
+
+    private Runnable lossyRoute(Machine one, Machine another) {
+        Route lossy = new Route(random.nextInt(100), 2 + random.nextInt(50), 1024, pick(List.of(1, 3, 10, 30)));
+        fleet.network().setRoute(one, another, lossy);
+        return () -> fleet.network().resetRoute(one, another);
+    }
+
+    private Runnable flappingRoute(Machine one, Machine another) {
+        Duration up = Duration.ofMillis(500 + random.nextInt(3_000));
+        Duration down = Duration.ofMillis(random.nextInt(3_000));
+        fleet.network().setRoute(one, another, Route.slow(1 + random.nextInt(3)));
+        Runnable steady = fleet.network().flap(one, another, up, down);
+        return () -> {
+            steady.run();
+            fleet.network().resetRoute(one, another);
+        };
+    }
+
+    /** One that it is talking to, if any, since most pairs of machines never talk. */
+    private Machine peerOf(Machine victim, Machine otherwise) {
+        return victim.sockets().isEmpty() ? otherwise : pick(victim.sockets()).remote();
     }
 
     private Runnable pause(Machine victim) {

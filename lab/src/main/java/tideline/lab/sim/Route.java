@@ -1,14 +1,41 @@
 package tideline.lab.sim;
 
+import java.util.random.RandomGenerator;
+
 /**
  * What the path between two machines is like.
  *
  * @param windowBytes how much a sender may have queued and still be writable
+ * @param lossPercent of packets. Above TCP a loss shows as a stall, which holds up all that follows
  */
-record Route(int latencyMillis, int bytesPerMilli, int windowBytes) {
+record Route(int latencyMillis, int bytesPerMilli, int windowBytes, int lossPercent) {
+    private static final int LONGEST_PIECE_MILLIS = 400;
+    private static final int RETRANSMIT_MILLIS = 200;
+
+    /** Small, as the simulator's messages are. */
+    private static final int PACKET_BYTES = 200;
+
     static final Route FAST = new Route(1, 10_000, 64 * 1024);
+
+    Route(int latencyMillis, int bytesPerMilli, int windowBytes) {
+        this(latencyMillis, bytesPerMilli, windowBytes, 0);
+    }
 
     static Route slow(int bytesPerMilli) {
         return new Route(25, bytesPerMilli, 1024);
+    }
+
+    int longestPieceBytes() {
+        return lossPercent > 0 ? PACKET_BYTES : bytesPerMilli * LONGEST_PIECE_MILLIS;
+    }
+
+    /** Each time the same piece is lost, the sender waits twice as long. */
+    long millisToCarry(int pieceBytes, RandomGenerator random) {
+        long millis = pieceBytes / bytesPerMilli;
+        long timeoutMillis = RETRANSMIT_MILLIS + 2L * latencyMillis;
+        for (; lossPercent > 0 && random.nextInt(100) < lossPercent; timeoutMillis *= 2) {
+            millis += timeoutMillis;
+        }
+        return millis;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Connection;
+import tideline.sync.wire.Message;
 
 /**
  * One end of a simulated TCP connection, with the bytes that are on their way from it. They travel in pieces, so a cut
@@ -16,14 +17,14 @@ import tideline.sync.host.Connection;
  */
 final class Socket implements Connection {
     private static final int LENGTH_PREFIX_BYTES = 4;
-    private static final int LONGEST_PIECE_MILLIS = 400;
     private static final int CONNECT_RETRY_MILLIS = 3000;
     private static final int RATE_UNKNOWN_MILLIS = 1000;
 
     private sealed interface Packet {
         record Connect() implements Packet {}
 
-        record Frame(byte[] bytes, long sentAtMillis, Tap.Overheard overheard) implements Packet {}
+        /** @param whole the same as the bytes, unless those leave out what crossed before a cut */
+        record Frame(byte[] bytes, byte[] whole, long sentAtMillis, Tap.Overheard overheard) implements Packet {}
 
         record Close() implements Packet {}
     }
@@ -42,6 +43,9 @@ final class Socket implements Connection {
     private long firstFrameMillis = -1;
     private int queuedBytes;
     private int deliveredOfFirstFrame;
+    private Packet.@Nullable Frame arriving;
+    private int arrivedBytes;
+    private byte[] lastWrites = {};
 
     /** The dialling end. */
     Socket(VirtualNetwork network, Machine from, Machine to, Listener listener) {
@@ -70,10 +74,11 @@ final class Socket implements Connection {
         ByteArrayOutputStream frame = new ByteArrayOutputStream();
         Arrays.stream(parts).forEach(frame::writeBytes);
         byte[] bytes = frame.toByteArray();
-        Tap.Overheard overheard = tap().sent(bytes);
+        byte[] whole = network.cutFrames().whole(bytes);
+        Tap.Overheard overheard = tap().sent(whole);
         if (!closed) {
             queuedBytes += LENGTH_PREFIX_BYTES + bytes.length;
-            enqueue(new Packet.Frame(bytes, timeline.nowMillis(), overheard));
+            enqueue(new Packet.Frame(bytes, whole, timeline.nowMillis(), overheard));
         }
     }
 
@@ -93,6 +98,17 @@ final class Socket implements Connection {
     @Override
     public @Nullable String provenName() {
         return null;
+    }
+
+    @Override
+    public byte[] partialFrame() {
+        network.cutFrames().note(lastWrites, 0);
+        if (arriving == null || arrivedBytes <= LENGTH_PREFIX_BYTES) {
+            return new byte[0];
+        }
+        byte[] partial = Arrays.copyOf(arriving.bytes(), arrivedBytes - LENGTH_PREFIX_BYTES);
+        network.cutFrames().note(arriving.whole(), arriving.bytes().length - partial.length);
+        return partial;
     }
 
     @Override
@@ -159,9 +175,9 @@ final class Socket implements Connection {
         Packet packet = outbound.element();
         if (packet instanceof Packet.Frame frame) {
             int left = LENGTH_PREFIX_BYTES + frame.bytes().length - deliveredOfFirstFrame;
-            int piece = Math.min(left, route.bytesPerMilli() * LONGEST_PIECE_MILLIS);
+            int piece = Math.min(left, route.longestPieceBytes());
             long inFlight = Math.max(0, frame.sentAtMillis() + route.latencyMillis() - timeline.nowMillis());
-            timeline.after(inFlight + piece / route.bytesPerMilli(), () -> arrive(packet, piece));
+            timeline.after(inFlight + route.millisToCarry(piece, network.random()), () -> arrive(packet, piece));
         } else {
             timeline.after(route.latencyMillis(), () -> arrive(packet, 0));
         }
@@ -203,6 +219,10 @@ final class Socket implements Connection {
             deliveredOfFirstFrame = 0;
             outbound.remove();
         }
+        if (!other.closed) {
+            other.arriving = whole ? null : frame;
+            other.arrivedBytes = deliveredOfFirstFrame;
+        }
         other.receive(pieceBytes, whole ? frame : null);
         if (!wasWritable && isWritable()) {
             tell(Listener::onWritable);
@@ -237,6 +257,10 @@ final class Socket implements Connection {
             tell(listener -> {
                 tap().received(completed.overheard(), timeline.nowMillis());
                 network.delivered(remote, machine, completed.overheard().message());
+                if (completed.overheard().message() instanceof Message.Writes writes
+                        && !writes.blocks().isEmpty()) {
+                    lastWrites = completed.whole();
+                }
                 listener.onFrame(completed.bytes());
             });
         }

@@ -34,6 +34,8 @@ final class Tally {
                     plan == Plan.TAIL
                             ? Milestone.TAIL_FETCHED
                             : plan == Plan.DIVERGED ? Milestone.TRANSFER_DIVERGED : Milestone.TRANSFER_CONTINUED);
+        } else if (event instanceof Event.PayloadResumed) {
+            count(Milestone.PAYLOAD_RESUMED);
         } else if (event instanceof Event.LeaseBroken) {
             count(Milestone.LEASE_BROKEN);
         } else if (event instanceof Event.SentOn) {

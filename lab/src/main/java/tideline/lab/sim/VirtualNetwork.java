@@ -1,5 +1,6 @@
 package tideline.lab.sim;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +16,11 @@ final class VirtualNetwork {
         void hear(Machine from, Machine to, Message message);
     }
 
+    private record Flap(Machine one, Machine another, Duration up, Duration down) {}
+
+    private final List<Flap> flaps = new ArrayList<>();
     private final List<Eavesdropper> eavesdroppers = new ArrayList<>();
+    private final CutFrames cutFrames = new CutFrames();
     private final Timeline timeline;
     private final RandomGenerator random;
     private final Map<Long, Route> routes = new HashMap<>();
@@ -36,6 +41,10 @@ final class VirtualNetwork {
 
     RandomGenerator random() {
         return random;
+    }
+
+    CutFrames cutFrames() {
+        return cutFrames;
     }
 
     /** Tells machines apart, as their names cannot: a clone shares its original's. */
@@ -90,7 +99,16 @@ final class VirtualNetwork {
         return count(isolations, machine.number());
     }
 
+    /** From now on the two can talk only in spells, and each spell ends in a reset. Returns what undoes it. */
+    Runnable flap(Machine one, Machine another, Duration up, Duration down) {
+        Flap flap = new Flap(one, another, up, down);
+        flaps.add(flap);
+        comeUp(flap);
+        return () -> flaps.remove(flap);
+    }
+
     void heal() {
+        flaps.clear();
         routes.clear();
         blocks.clear();
         isolations.clear();
@@ -103,6 +121,26 @@ final class VirtualNetwork {
 
     void whenUnblocked(Machine from, Machine to, Runnable retry) {
         waiting.computeIfAbsent(path(from, to), _ -> new ArrayList<>()).add(retry);
+    }
+
+    private void comeUp(Flap flap) {
+        timeline.after(flap.up().toMillis(), () -> {
+            if (flaps.contains(flap)) {
+                goDown(flap);
+            }
+        });
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void goDown(Flap flap) {
+        List.copyOf(flap.one().sockets()).stream()
+                .filter(socket -> socket.remote() == flap.another())
+                .forEach(Socket::reset);
+        Runnable rejoin = separate(flap.one(), flap.another());
+        timeline.after(flap.down().toMillis(), () -> {
+            rejoin.run();
+            comeUp(flap);
+        });
     }
 
     private boolean isBlocked(long path) {

@@ -56,6 +56,7 @@ final class Impostor implements Connection {
     private final Codec codec = new Codec();
     private Listener listener;
     private Hello greeting;
+    private byte[] lastFrame = {};
     private long theirStream;
     private long ourStream;
     private int nextBlock;
@@ -111,6 +112,12 @@ final class Impostor implements Connection {
     @Override
     public String provenName() {
         return null;
+    }
+
+    /** The last that it sent, as if it had been cut short. */
+    @Override
+    public byte[] partialFrame() {
+        return lastFrame;
     }
 
     @Override
@@ -197,6 +204,7 @@ final class Impostor implements Connection {
     }
 
     private void deliver(byte[] frame) {
+        lastFrame = frame;
         victim.loop().run(() -> {
             if (!closed) {
                 listener.onBytes(frame.length);

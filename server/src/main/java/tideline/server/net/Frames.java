@@ -42,7 +42,7 @@ final class Frames {
     }
 
     /** Takes all of the bytes, and hands on each frame that they complete. */
-    void decode(ByteBuf bytes, Consumer<byte[]> onFrame) {
+    synchronized void decode(ByteBuf bytes, Consumer<byte[]> onFrame) {
         while (bytes.isReadable()) {
             if (inBody) {
                 readBody(bytes);
@@ -55,8 +55,13 @@ final class Frames {
         }
     }
 
-    boolean isInsideFrame() {
+    synchronized boolean isInsideFrame() {
         return inBody;
+    }
+
+    /** What has come of the frame that is under way. From any thread. */
+    synchronized byte[] partial() {
+        return Arrays.copyOf(frame, filled);
     }
 
     private void readLength(byte next) {

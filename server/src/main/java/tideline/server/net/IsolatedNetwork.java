@@ -43,6 +43,11 @@ public record IsolatedNetwork(ThreadedLoop loop) implements Network {
         }
 
         @Override
+        public byte[] partialFrame() {
+            return new byte[0];
+        }
+
+        @Override
         public void close() {
             closed = true;
         }

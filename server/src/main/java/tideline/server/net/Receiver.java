@@ -43,7 +43,7 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
     private final SocketConnection connection;
     private final Predicate<X509Certificate> isRevoked;
     private final Observer observer;
-    private final Frames decoder = new Frames();
+    private final Frames decoder;
     private List<byte[]> frames = new ArrayList<>();
     private int unreportedBytes;
     private int unseenReads;
@@ -61,6 +61,7 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
         this.channel = channel;
         this.loop = loop;
         this.connection = connection;
+        this.decoder = connection.decoder();
         this.isRevoked = isRevoked;
         this.observer = observer;
     }

@@ -23,6 +23,7 @@ final class SocketConnection implements Connection {
 
     private final Executor loop;
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final Frames decoder = new Frames();
     private final RateEstimator rate = new RateEstimator();
     private final List<ByteBuf> early = new ArrayList<>();
     private @Nullable Listener listener;
@@ -66,6 +67,11 @@ final class SocketConnection implements Connection {
     }
 
     @Override
+    public byte[] partialFrame() {
+        return decoder.partial();
+    }
+
+    @Override
     public void close() {
         closed = true;
         listener = null;
@@ -78,6 +84,11 @@ final class SocketConnection implements Connection {
     /** From any thread. */
     boolean isClosed() {
         return closed;
+    }
+
+    /** For the socket's thread to feed. */
+    Frames decoder() {
+        return decoder;
     }
 
     /** For the socket's thread to feed. */

@@ -24,6 +24,9 @@ public interface Connection {
     @Nullable
     String provenName();
 
+    /** What has arrived of the frame that is under way, or that was when the connection ended. Often empty. */
+    byte[] partialFrame();
+
     /** The listener hears nothing more. What is queued is sent if that can be done at once. */
     void close();
 

@@ -37,6 +37,7 @@ final class Link implements Connection.Listener, Peer {
     private final Links links;
     private final @Nullable String address;
     private final Codec codec = new Codec();
+    private final PayloadResumption resumption;
     private final long openedMillis;
     private @Nullable Connection connection;
     private Membership told;
@@ -49,11 +50,12 @@ final class Link implements Connection.Listener, Peer {
     private boolean closed;
 
     /** @param address null if the peer dialled */
-    Link(Parts parts, Links links, @Nullable String address) {
+    Link(Parts parts, Links links, PayloadPrefixes prefixes, @Nullable String address) {
         this.parts = parts;
         this.context = parts.context();
         this.links = links;
         this.address = address;
+        resumption = new PayloadResumption(context, prefixes, this, codec);
         told = parts.fleet().membership();
         openedMillis = context.nowMillis();
         heardMillis = openedMillis;
@@ -159,7 +161,7 @@ final class Link implements Connection.Listener, Peer {
     @Override
     public void send(Message message) {
         if (connection != null && !closed) {
-            byte[][] frame = codec.encode(message);
+            byte[][] frame = resumption.encode(message);
             for (byte[] part : frame) {
                 parts.sink().counters().bytesSent += part.length;
             }
@@ -188,6 +190,7 @@ final class Link implements Connection.Listener, Peer {
         }
         long undeliveredWrites = 0;
         if (session != null) {
+            resumption.onLinkDown(Objects.requireNonNull(connection).partialFrame());
             undeliveredWrites = session.close();
             context.report(new Event.LinkDown(name(), reason));
         }
@@ -209,7 +212,7 @@ final class Link implements Connection.Listener, Peer {
             return;
         }
         try {
-            Message message = codec.decode(frame);
+            Message message = resumption.decode(frame);
             if (message instanceof Refusal refusal) {
                 onRefused("it says: " + refusal.printable());
             } else if (session != null) {
@@ -249,8 +252,9 @@ final class Link implements Connection.Listener, Peer {
             mapReceived = holding;
             answer(hello, holding);
         } else if (message instanceof Common common && mapSent != null && mapReceived != null) {
-            session = new Session(parts, links, this, mapSent, mapReceived, common);
+            session = new Session(parts, links, this, resumption, mapSent, mapReceived, common);
             tellMembership();
+            resumption.onLinkUp();
             context.report(new Event.LinkUp(name(), role(), version()));
             links.onUp(session, mapSent, common);
         } else {

@@ -35,6 +35,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     private final Herald herald;
     private final Absences absences;
     private final SnapshotPolicy snapshotPolicy;
+    private final PayloadPrefixes prefixes = new PayloadPrefixes();
     private final List<Link> links = new ArrayList<>();
 
     /** Replaced, never changed, so that a link may close while they are being visited. Oldest first. */
@@ -57,7 +58,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     }
 
     public Connection.Listener accept(Connection connection) {
-        Link link = new Link(parts, this, null);
+        Link link = new Link(parts, this, prefixes, null);
         links.add(link);
         link.open(connection);
         if (links.size() > MOST_LINKS) {
@@ -83,6 +84,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         parts.source().upkeep().expectFellowDepots(context.isDepot() && knowsOfDepots);
         herald.exchangeMaps(sessions);
         leaveBusyDepot();
+        prefixes.trim(context.nowMillis());
     }
 
     public void closeAll() {
@@ -141,7 +143,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     }
 
     Link dial(String address) {
-        Link link = new Link(parts, this, address);
+        Link link = new Link(parts, this, prefixes, address);
         links.add(link);
         link.open(context.host().network().dial(address, link));
         return link;

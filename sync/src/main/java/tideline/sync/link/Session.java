@@ -15,10 +15,12 @@ import tideline.sync.wire.Lack;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
+import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.Stance;
@@ -33,6 +35,7 @@ final class Session implements Inbound.Link {
     private final Context context;
     private final Links links;
     private final Link link;
+    private final PayloadResumption resumption;
     private final Announcements heard;
     private final Inbound inbound;
     private final Outbound outbound;
@@ -44,11 +47,19 @@ final class Session implements Inbound.Link {
     private Holding mapSent;
     private long mapSentMillis;
 
-    Session(Parts parts, Links links, Link link, Holding sent, Holding received, Common common) {
+    Session(
+            Parts parts,
+            Links links,
+            Link link,
+            PayloadResumption resumption,
+            Holding sent,
+            Holding received,
+            Common common) {
         this.parts = parts;
         this.context = parts.context();
         this.links = links;
         this.link = link;
+        this.resumption = resumption;
         heard = new Announcements(context, link.role(), received);
         inbound = new Inbound(parts.sink(), link, this);
         outbound = new Outbound(parts.source(), link, common);
@@ -115,6 +126,8 @@ final class Session implements Inbound.Link {
                 link.join(membership);
                 context.changed();
             }
+            case PrefixHeld held -> resumption.on(held);
+            case Continuation continuation -> resumption.complete(continuation).ifPresent(this::on);
             case Hello _, Common _, Refusal _ -> throw new MalformedException("a second handshake");
         }
     }

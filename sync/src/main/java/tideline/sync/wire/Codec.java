@@ -21,6 +21,7 @@ import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
@@ -31,6 +32,7 @@ import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PlanChosen;
+import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
@@ -161,6 +163,11 @@ public final class Codec {
                         .varLong(m.stream())
                         .varLong(m.cost().sizeBytes())
                         .varLong(m.cost().makeMillis());
+            case PrefixHeld m -> m.writeTo(out.oneByte('j'));
+            case Continuation m -> {
+                m.prefix().writeTo(out.oneByte('k')).sized(m.header());
+                payload = m.rest();
+            }
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case End m -> out.oneByte('E').varLong(m.stream());
@@ -197,6 +204,8 @@ public final class Codec {
             case 'c' -> new KeyReached(count(in), Progress.readKey(in));
             case 'd' -> new EstimateWanted(count(in), readMap(received.last, in));
             case 'e' -> new Estimate(count(in), new SnapshotCost(count(in), count(in)));
+            case 'j' -> PrefixHeld.readFrom(in);
+            case 'k' -> Continuation.readFrom(in);
             case '.' -> new SnapshotSent(count(in));
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'E' -> new End(count(in));

@@ -2,6 +2,8 @@ package tideline.sync.wire;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -87,6 +89,30 @@ public sealed interface Message {
     /** The last {@link RangeDigest} did not match. */
     @Since(3)
     record RangeDiffers() implements Comparison {}
+
+    /**
+     * The sender has kept this much of a payload that an earlier link was cut in. See {@link PayloadPrefix}.
+     *
+     * @param lastBytes the prefix's last eight
+     */
+    @Since(3)
+    record PrefixHeld(int sizeBytes, long lastBytes, String sha256) implements Message {
+        ByteWriter writeTo(ByteWriter out) {
+            return out.varLong(sizeBytes).fixedLong(lastBytes).string(sha256);
+        }
+
+        static PrefixHeld readFrom(ByteReader in) {
+            return new PrefixHeld((int) in.upTo(Codec.MAX_FRAME_BYTES), in.fixedLong(), in.string());
+        }
+    }
+
+    /** Stands for the frame that is made of the header, the prefix that the receiver holds, and the rest. */
+    @Since(3)
+    record Continuation(PrefixHeld prefix, byte[] header, List<byte[]> rest) implements Message {
+        static Continuation readFrom(ByteReader in) {
+            return new Continuation(PrefixHeld.readFrom(in), in.sized(), List.of(in.raw(in.remaining())));
+        }
+    }
 
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {

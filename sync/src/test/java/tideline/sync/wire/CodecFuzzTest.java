@@ -41,6 +41,8 @@ class CodecFuzzTest {
                         new Message.Writes(1, 9, true, List.of(new byte[] {1, 2})),
                         new Message.Offer(2, 8, ClockMap.EMPTY, map, 0),
                         new Message.Chunk(2, 1, new byte[] {3}),
+                        new Message.Continuation(
+                                new Message.PrefixHeld(200, 7, "ab"), new byte[] {'S', 2, 1}, List.of()),
                         new Message.Ack(2, 1)));
     }
 

@@ -64,7 +64,8 @@ final class Member implements AutoCloseable {
             case RESTORE -> process.restore();
             case UPGRADE -> process.runWith(releases.tested());
             case DOWNGRADE -> process.runWith(releases.previous());
-            case CUT, DEAFEN, MUTE, HEAL, RESET, SHAPE -> throw new IllegalArgumentException(action + " is for links");
+            case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE ->
+                throw new IllegalArgumentException(action + " is for links");
         }
     }
 

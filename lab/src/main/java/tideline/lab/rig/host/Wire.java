@@ -1,6 +1,8 @@
 package tideline.lab.rig.host;
 
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import tideline.lab.fleet.Direction;
 import tideline.lab.fleet.LinkProxy;
@@ -11,11 +13,16 @@ import tideline.lab.rig.scenario.Step;
  * until every fault that cut it has been healed.
  */
 final class Wire {
+    private static final Duration FLAP_SPELL = Duration.ofSeconds(3);
+    private static final double DEGRADED_LOSS = 0.03;
+
     private final String dialler;
     private final String peer;
     private final LinkProxy proxy;
     private final Set<String> outCutBy = new HashSet<>();
     private final Set<String> backCutBy = new HashSet<>();
+    private final Set<String> flappedBy = new HashSet<>();
+    private final Set<String> degradedBy = new HashSet<>();
 
     Wire(String dialler, String peer, LinkProxy proxy) {
         this.dialler = dialler;
@@ -48,10 +55,9 @@ final class Wire {
                 saying.add(cause);
                 hearing.add(cause);
             }
-            case HEAL -> {
-                saying.remove(cause);
-                hearing.remove(cause);
-            }
+            case HEAL -> List.of(saying, hearing, flappedBy, degradedBy).forEach(causes -> causes.remove(cause));
+            case FLAP -> flappedBy.add(cause);
+            case DEGRADE -> degradedBy.add(cause);
             case MUTE -> saying.add(cause);
             case DEAFEN -> hearing.add(cause);
             case RESET -> proxy.reset();
@@ -61,5 +67,11 @@ final class Wire {
         }
         proxy.setCut(Direction.OUT, !outCutBy.isEmpty());
         proxy.setCut(Direction.BACK, !backCutBy.isEmpty());
+        proxy.lose(degradedBy.isEmpty() ? 0 : DEGRADED_LOSS);
+        if (flappedBy.isEmpty()) {
+            proxy.stopFlapping();
+        } else {
+            proxy.flap(FLAP_SPELL, FLAP_SPELL);
+        }
     }
 }

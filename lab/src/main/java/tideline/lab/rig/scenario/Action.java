@@ -8,7 +8,11 @@ public enum Action {
     DEAFEN,
     /** Black-holes what the replica says. */
     MUTE,
-    /** Undoes this replica's or this pair's cut, and no other. */
+    /** The links are up for three seconds, and then reset every connection for three. */
+    FLAP,
+    /** The links stall as if they lost 3% of their packets. */
+    DEGRADE,
+    /** Undoes those faults of this replica or this pair, and no others. */
     HEAL,
     RESET,
     SHAPE,
@@ -26,7 +30,7 @@ public enum Action {
 
     public boolean actsOnLinks() {
         return switch (this) {
-            case CUT, DEAFEN, MUTE, HEAL, RESET, SHAPE -> true;
+            case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE -> true;
             case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE, DOWNGRADE -> false;
         };
     }

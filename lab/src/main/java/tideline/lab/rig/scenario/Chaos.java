@@ -3,6 +3,8 @@ package tideline.lab.rig.scenario;
 import static tideline.lab.rig.scenario.Action.BACKUP;
 import static tideline.lab.rig.scenario.Action.CUT;
 import static tideline.lab.rig.scenario.Action.DEAFEN;
+import static tideline.lab.rig.scenario.Action.DEGRADE;
+import static tideline.lab.rig.scenario.Action.FLAP;
 import static tideline.lab.rig.scenario.Action.HEAL;
 import static tideline.lab.rig.scenario.Action.KILL;
 import static tideline.lab.rig.scenario.Action.MUTE;
@@ -29,6 +31,8 @@ final class Chaos {
             new Fault(List.of(CUT), List.of(KILL, HEAL, START)),
             new Fault(List.of(DEAFEN), List.of(HEAL)),
             new Fault(List.of(MUTE), List.of(HEAL)),
+            new Fault(List.of(FLAP), List.of(HEAL)),
+            new Fault(List.of(DEGRADE), List.of(HEAL)),
             new Fault(List.of(RESET), List.of(RESET)),
             new Fault(List.of(PAUSE), List.of(RESUME)),
             new Fault(List.of(KILL), List.of(START)),

@@ -1,0 +1,95 @@
+package tideline.sync.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tideline.clock.MalformedException;
+import tideline.sync.Event;
+import tideline.sync.local.Context;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.Ack;
+import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.PayloadPrefix;
+import tideline.sync.wire.Peer;
+
+/**
+ * One link's part in resuming, in either direction, the payloads that the last link was cut in. It sits beneath the
+ * streams, which send and receive whole messages as ever. See {@link PayloadPrefix}.
+ */
+final class PayloadResumption {
+    private final Context context;
+    private final PayloadPrefixes prefixes;
+    private final Peer peer;
+    private final Codec codec;
+    private final List<PrefixHeld> heldByPeer = new ArrayList<>();
+
+    /** The last blocks to arrive, until the next confirmation. A stream that ends drops what it has not yet logged. */
+    private List<byte[]> unconfirmed = List.of();
+
+    PayloadResumption(Context context, PayloadPrefixes prefixes, Peer peer, Codec codec) {
+        this.context = context;
+        this.prefixes = prefixes;
+        this.peer = peer;
+        this.codec = codec;
+    }
+
+    /** Must come before the first request, so that the peer knows what is here before it sends anything. */
+    void onLinkUp() {
+        if (peer.canTake(PrefixHeld.class)) {
+            prefixes.from(peer.name()).forEach(prefix -> peer.send(prefix.name()));
+        }
+    }
+
+    void onLinkDown(byte[] partialFrame) {
+        if (peer.canTake(PrefixHeld.class)) {
+            Optional<PayloadPrefix> partial = PayloadPrefix.in(partialFrame, name -> prefixes.take(peer.name(), name));
+            PayloadPrefix.of(unconfirmed).ifPresent(this::keep);
+            partial.ifPresent(this::keep);
+        }
+    }
+
+    void on(PrefixHeld held) {
+        MalformedException.unless(heldByPeer.size() < PayloadPrefixes.MOST_FOR_A_PEER, "too many prefixes");
+        heldByPeer.add(held);
+    }
+
+    /** The frame for a message, less what the peer already has of it. */
+    byte[][] encode(Message message) {
+        unconfirmed = message instanceof Ack ? List.of() : unconfirmed;
+        byte[][] frame = codec.encode(message);
+        for (PrefixHeld held : heldByPeer) {
+            if (PayloadPrefix.continuation(frame, held) instanceof Continuation shorter) {
+                heldByPeer.remove(held);
+                return codec.encode(shorter);
+            }
+        }
+        return frame;
+    }
+
+    Message decode(byte[] frame) {
+        Message message = codec.decode(frame);
+        if (message instanceof Writes writes && !writes.blocks().isEmpty()) {
+            unconfirmed = writes.blocks();
+        }
+        return message;
+    }
+
+    /** The message that was meant. Empty, and the link has ended, if its prefix has been discarded meanwhile. */
+    Optional<Message> complete(Continuation continuation) {
+        Optional<PayloadPrefix> prefix = prefixes.take(peer.name(), continuation.prefix());
+        if (prefix.isEmpty()) {
+            peer.drop("the start of a resumed message is no longer here");
+            return Optional.empty();
+        }
+        context.report(
+                new Event.PayloadResumed(peer.name(), continuation.prefix().sizeBytes()));
+        return Optional.of(decode(prefix.get().complete(continuation)));
+    }
+
+    private void keep(PayloadPrefix prefix) {
+        prefixes.keep(peer.name(), prefix, context.nowMillis());
+    }
+}

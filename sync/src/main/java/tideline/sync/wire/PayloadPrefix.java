@@ -1,0 +1,149 @@
+package tideline.sync.wire;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.MalformedException;
+import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.PrefixHeld;
+
+/**
+ * The first bytes of a message's payload, its blocks or its chunk, which had arrived when a link was cut.
+ *
+ * <p>A payload can take longer to cross than a radio link stays up. The next link's stream starts with the same blocks
+ * or the same chunk, so the receiver says what it has, and the sender leaves that out. The prefix is known by its hash
+ * and not by its place in a stream. So neither the streams nor the sender need remember anything, and if the sender's
+ * bytes have changed meanwhile, they simply do not match and go whole.
+ */
+public final class PayloadPrefix {
+    /** Anything shorter would save less than naming it costs. */
+    private static final int MIN_BYTES = 160;
+
+    private final byte[] bytes;
+    private final PrefixHeld name;
+
+    private PayloadPrefix(byte[] bytes) {
+        this.bytes = bytes;
+        name = new PrefixHeld(bytes.length, lastLong(bytes), sha256(List.of(bytes), bytes.length));
+    }
+
+    /** These bytes as a prefix, if they are worth keeping. */
+    public static Optional<PayloadPrefix> of(List<byte[]> parts) {
+        int sizeBytes = sizeOf(parts);
+        return sizeBytes < MIN_BYTES || sizeBytes > Codec.MAX_FRAME_BYTES
+                ? Optional.empty()
+                : Optional.of(new PayloadPrefix(join(parts)));
+    }
+
+    /**
+     * What a frame that was cut short holds of its payload.
+     *
+     * @param earlier finds what an earlier cut left, if this frame was continuing that
+     */
+    public static Optional<PayloadPrefix> in(
+            byte[] partialFrame, Function<PrefixHeld, Optional<PayloadPrefix>> earlier) {
+        ByteReader in = new ByteReader(partialFrame);
+        try {
+            int kind = in.oneByte();
+            if (kind == 'k') {
+                Continuation begun = Continuation.readFrom(in);
+                return earlier.apply(begun.prefix()).flatMap(start -> of(List.of(start.bytes, join(begun.rest()))));
+            }
+            return skipToPayload(kind, in) ? of(List.of(in.raw(in.remaining()))) : Optional.empty();
+        } catch (MalformedException _) {
+            // The cut came before the payload.
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * The frame without the prefix that the peer holds, or null if its payload does not start with that.
+     *
+     * @param frame a header, and then the parts of a payload
+     */
+    public static @Nullable Continuation continuation(byte[][] frame, PrefixHeld held) {
+        List<byte[]> payload = List.of(frame).subList(1, frame.length);
+        // Every large message is tried, so nearly all must be ruled out without being hashed.
+        if (held.sizeBytes() < MIN_BYTES
+                || sizeOf(payload) < held.sizeBytes()
+                || lastLong(join(slice(payload, held.sizeBytes() - Long.BYTES, held.sizeBytes()))) != held.lastBytes()
+                || !sha256(payload, held.sizeBytes()).equals(held.sha256())) {
+            return null;
+        }
+        return new Continuation(held, frame[0], slice(payload, held.sizeBytes(), sizeOf(payload)));
+    }
+
+    public PrefixHeld name() {
+        return name;
+    }
+
+    /** The frame that the continuation stands for. */
+    public byte[] complete(Continuation continuation) {
+        List<byte[]> parts = new ArrayList<>(List.of(continuation.header(), bytes));
+        parts.addAll(continuation.rest());
+        MalformedException.unless(sizeOf(parts) <= Codec.MAX_FRAME_BYTES, "a frame is too long");
+        return join(parts);
+    }
+
+    /** Reads a header as {@link Codec} writes it. False for a kind of message that has no payload. */
+    private static boolean skipToPayload(int kind, ByteReader in) {
+        if (kind != 'W' && kind != 'S') {
+            return false;
+        }
+        // The stream, and then a position or a total.
+        in.varLong();
+        in.varLong();
+        if (kind == 'W') {
+            in.bool();
+            in.list(ByteReader::varLong);
+        }
+        return true;
+    }
+
+    /** The bytes from {@code from} and before {@code to}. Parts that are wholly inside are shared. */
+    private static List<byte[]> slice(List<byte[]> parts, int from, int to) {
+        List<byte[]> slices = new ArrayList<>();
+        int offset = 0;
+        for (byte[] part : parts) {
+            int start = Math.clamp(from - offset, 0, part.length);
+            int end = Math.clamp(to - offset, 0, part.length);
+            if (start < end) {
+                slices.add(end - start == part.length ? part : Arrays.copyOfRange(part, start, end));
+            }
+            offset += part.length;
+        }
+        return slices;
+    }
+
+    private static byte[] join(List<byte[]> parts) {
+        ByteBuffer joined = ByteBuffer.allocate(sizeOf(parts));
+        parts.forEach(joined::put);
+        return joined.array();
+    }
+
+    private static int sizeOf(List<byte[]> parts) {
+        return parts.stream().mapToInt(part -> part.length).sum();
+    }
+
+    private static long lastLong(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
+    }
+
+    private static String sha256(List<byte[]> parts, int sizeBytes) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            slice(parts, 0, sizeBytes).forEach(digest::update);
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}
