@@ -29,24 +29,12 @@ final class Cells {
         valueTo = version.values().from();
     }
 
-    boolean next() {
-        if (nameTo == version.names().to()) {
-            return false;
-        }
+    /** There must be one. */
+    void next() {
         nameFrom = nameTo;
         nameTo = Slice.endOf(names, nameFrom);
         valueFrom = valueTo;
         valueTo = Slice.endOf(values, valueFrom);
-        return true;
-    }
-
-    Slice name() {
-        return new Slice(names, nameFrom, nameTo);
-    }
-
-    /** The same for equal names, and quick. */
-    int nameSketch() {
-        return 11 * (nameTo - nameFrom) + 5 * names[(nameFrom + nameTo) / 2] + names[nameTo - 1];
     }
 
     /** Whether this is the claim that the record exists, and not a field. */

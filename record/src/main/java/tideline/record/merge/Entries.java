@@ -73,7 +73,7 @@ public final class Entries {
         List<Version> versions = new ArrayList<>();
         List<Removal> all = new ArrayList<>();
         read(bytes, offset, length, versions, all);
-        Removals removals = all.isEmpty() ? Removals.NONE : new Removals(all);
+        Removals removals = new Removals(all);
         for (Version version : Reducer.reduce(versions, removals)) {
             version.writeTo(out);
         }

@@ -1,5 +1,7 @@
 package tideline.record.merge;
 
+import tideline.clock.Tag;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -55,29 +57,49 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     @Override
     public @Nullable Merged visible(Key key) {
         Version newest = null;
-        SmallSet<Slice> shown = new SmallSet<>();
-        List<Field> body = new ArrayList<>();
-        List<Conflict> conflicts = new ArrayList<>();
+        FieldNumbers fields = new FieldNumbers();
+        List<@Nullable Shown> shown = new ArrayList<>();
         for (Version version : survivors()) {
-            for (Cell cell : version.cells()) {
-                if (cell.value().isNone()) {
+            Tag tag = version.tag();
+            Slice values = version.values();
+            int from = values.from();
+            for (int field : fields.numbersOf(version.names())) {
+                Slice value = new Slice(values.bytes(), from, Slice.endOf(values.bytes(), from));
+                from = value.to();
+                if (field == shown.size()) {
+                    shown.add(null);
+                }
+                newest = newest == null && !value.isNone() ? version : newest;
+                if (value.isNone() || fields.name(field).isNone()) {
                     continue;
                 }
-                newest = newest == null ? version : newest;
-                if (cell.name().isNone()) {
-                    continue;
-                }
-                Field field = new Field(cell.name().text(), cell.value().content());
-                if (shown.add(cell.name())) {
-                    body.add(field);
+                if (shown.get(field) instanceof Shown winner) {
+                    winner.losers().add(new Conflict(new Field(winner.field().name(), value.content()), tag));
                 } else {
-                    conflicts.add(new Conflict(field, version.tag()));
+                    shown.set(field, new Shown(new Field(fields.name(field).text(), value.content()), new ArrayList<>()));
                 }
             }
         }
-        body.sort(Comparator.comparing(Field::name));
-        conflicts.sort(Comparator.comparing(conflict -> conflict.field().name()));
-        return newest == null ? null : new Merged(key, newest.tag(), newest.stamp(), body, conflicts);
+        return newest == null ? null : merged(key, newest, shown);
+    }
+
+    private record Shown(Field field, List<Conflict> losers) {}
+
+    private static Merged merged(Key key, Version newest, List<@Nullable Shown> byNumber) {
+        List<Shown> shown = new ArrayList<>(byNumber.size());
+        for (Shown each : byNumber) {
+            if (each != null) {
+                shown.add(each);
+            }
+        }
+        shown.sort(Comparator.comparing(each -> each.field().name()));
+        List<Field> body = new ArrayList<>(shown.size());
+        List<Conflict> conflicts = new ArrayList<>();
+        for (Shown each : shown) {
+            body.add(each.field());
+            conflicts.addAll(each.losers());
+        }
+        return new Merged(key, newest.tag(), newest.stamp(), body, conflicts);
     }
 
     @Override
@@ -130,12 +152,12 @@ public record RecordState(byte[] bytes) implements StoredRecord {
             }
         }
         return Reducer.reduce(
-                versions, firstRemoval == bytes.length ? Removals.NONE : removalsAimedAt(versions, firstRemoval));
+                versions, firstRemoval == bytes.length ? new Removals(List.of()) : removalsAimedAt(versions, firstRemoval));
     }
 
     private Removals removalsAimedAt(List<Version> versions, int from) {
         // Counted down from the top, as the table keeps the highest of the values that it is given.
-        LongTable oldestTicks = new LongTable(4 * versions.size());
+        LongTable oldestTicks = new LongTable(versions.size());
         versions.forEach(version -> oldestTicks.raise(version.clock(), Long.MAX_VALUE - version.tick()));
         List<Removal> removals = new ArrayList<>();
         for (ByteReader in = new ByteReader(bytes, from, bytes.length - from); in.remaining() > 0; ) {

@@ -1,5 +1,9 @@
 package tideline.record.merge;
 
+import tideline.clock.LongTable;
+
+import java.util.BitSet;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,38 +24,43 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reducer {
     private final Removals removals;
-    private final SmallSet<Slice> hidden = new SmallSet<>();
-    private final SmallSet<Slot> overwritten = new SmallSet<>();
+    private final Slots slots;
 
-    /** A bit for each name in those two sets, which spares most fields a search of them. */
-    private long sketches;
+    /** How many versions each clock has. One that has a single version overwrites nothing. */
+    private final LongTable versionCounts;
 
-    /** A shortcut for readings, which mostly hide one another whole. */
-    private @Nullable Slice lastHiddenNames;
+    private final BitSet hiddenFields = new BitSet(0);
+    private final LongTable overwrittenSlots = new LongTable(0);
 
-    private record Slot(long clock, Slice field) implements Comparable<Slot> {
-        /** Keeps a hash table fast among names that were chosen to collide. */
-        @Override
-        public int compareTo(Slot other) {
-            return clock != other.clock ? Long.compare(clock, other.clock) : field.compareTo(other.field);
-        }
-    }
-
-    private Reducer(Removals removals) {
+    private Reducer(Removals removals, int versions) {
         this.removals = removals;
+        this.slots = removals.slots();
+        this.versionCounts = new LongTable(Math.min(versions, Slots.USUAL_MOST_CLOCKS));
     }
 
-    /** What is left of the versions, highest stamp first. Sorts the list that it is given. */
+    /** What is left of the versions, highest stamp first. */
     static List<Version> reduce(List<Version> versions, Removals removals) {
+        return versions.size() <= 1 && removals.isEmpty()
+                ? versions
+                : new Reducer(removals, versions.size()).reduce(versions);
+    }
+
+    private List<Version> reduce(List<Version> all) {
+        List<Version> versions = new ArrayList<>(all.size());
+        for (Version version : all) {
+            if (version.kind() != Version.KEEP || !isRemovedFromEveryField(version)) {
+                versions.add(version);
+                versionCounts.raise(version.clock(), versionCounts.get(version.clock()) + 1);
+            }
+        }
         versions.sort(null);
-        Reducer reducer = new Reducer(removals);
-        List<Version> left = new ArrayList<>();
+        List<Version> left = new ArrayList<>(versions.size());
         for (int i = 0; i < versions.size(); i++) {
             Version version = versions.get(i);
-            if ((i > 0 && version.compareTo(versions.get(i - 1)) == 0) || reducer.isPlainlyGone(version)) {
+            if (i > 0 && version.compareTo(versions.get(i - 1)) == 0) {
                 continue;
             }
-            Version rest = reducer.restOf(version, i < versions.size() - 1);
+            Version rest = restOf(version, i < versions.size() - 1);
             if (version.kind() == Version.LATEST_WHOLE) {
                 left.add(rest);
                 break;
@@ -63,28 +72,30 @@ final class Reducer {
         return left;
     }
 
-    private boolean isPlainlyGone(Version version) {
-        return (version.kind() != Version.LATEST_WHOLE && version.names().equals(lastHiddenNames))
-                || (version.kind() == Version.KEEP && removals.reach(version, Slice.NONE));
+    private boolean isRemovedFromEveryField(Version version) {
+        return removals.reachInEveryField(version.clock()) >= version.tick();
     }
 
     private Version restOf(Version version, boolean hasOlder) {
-        boolean isAimedAt = removals.areAimedAt(version.clock());
-        if (!hasOlder && !isAimedAt && sketches == 0) {
+        boolean isKeep = version.kind() == Version.KEEP;
+        boolean isAllRemoved = !isKeep && isRemovedFromEveryField(version);
+        boolean hasSiblings = versionCounts.get(version.clock()) > 1;
+        if (!hasSiblings && !isAllRemoved && !removals.anyNamesField() && hiddenFields.isEmpty() && (isKeep || !hasOlder)) {
             return version;
         }
-        boolean isAllRemoved = isAimedAt && removals.reach(version, Slice.NONE);
+        long firstSlot = slots.firstOf(version.clock());
         Cells cell = new Cells(version);
-        while (cell.next()) {
-            boolean isContested = (sketches >>> cell.nameSketch() & 1) != 0;
-            if (isContested && hidden.contains(cell.name())) {
+        for (int field : slots.fields().numbersOf(version.names())) {
+            cell.next();
+            long slot = firstSlot + field;
+            if (hiddenFields.get(field)) {
                 cell.drop();
                 continue;
             }
             boolean isReplaced = cell.hasValue()
                     && (isAllRemoved
-                            || (isContested && overwritten.contains(new Slot(version.clock(), cell.name())))
-                            || (isAimedAt && removals.reach(version, cell.name())));
+                            || (hasSiblings && overwrittenSlots.get(slot) > 0)
+                            || removals.reachIn(slot) >= version.tick());
             if (!isReplaced) {
                 cell.keep();
             } else if (version.kind() == Version.LATEST && !cell.isClaim()) {
@@ -93,22 +104,12 @@ final class Reducer {
                 cell.drop();
                 continue;
             }
-            if (hasOlder) {
-                standOverOlder(version, cell);
+            if (!isKeep && !cell.isClaim()) {
+                hiddenFields.set(field);
+            } else if (hasSiblings) {
+                overwrittenSlots.raise(slot, 1);
             }
         }
-        if (version.kind() != Version.KEEP && !version.mayClaim()) {
-            lastHiddenNames = version.names();
-        }
         return cell.rest();
-    }
-
-    private void standOverOlder(Version version, Cells cell) {
-        sketches |= 1L << cell.nameSketch();
-        if (version.kind() == Version.KEEP || cell.isClaim()) {
-            overwritten.add(new Slot(version.clock(), cell.name()));
-        } else {
-            hidden.add(cell.name());
-        }
     }
 }

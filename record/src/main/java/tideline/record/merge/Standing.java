@@ -47,14 +47,32 @@ public final class Standing {
     private @Nullable UnreadFields unread;
 
     Standing(RecordState held, Lineage lineage, String writer) {
+        FieldNumbers fields = new FieldNumbers();
+        List<List<Tag>> rivals = new ArrayList<>();
         for (Version version : held.survivors().reversed()) {
-            List<Slice> names = new ArrayList<>();
-            for (Cell cell : version.cells()) {
-                if (!cell.value().isNone()) {
-                    names.add(cell.name());
+            Tag tag = version.tag();
+            byte[] values = version.values().bytes();
+            int from = version.values().from();
+            int count = 0;
+            for (int field : fields.numbersOf(version.names())) {
+                if (field == rivals.size()) {
+                    rivals.add(new ArrayList<>(2));
                 }
+                if (values[from] != 0) {
+                    rivals.get(field).add(tag);
+                    count++;
+                }
+                from = Slice.endOf(values, from);
             }
-            add(names, version.tag());
+            if (count > 0) {
+                valueCounts.put(tag, count);
+            }
+        }
+        for (int field = 0; field < rivals.size(); field++) {
+            if (!rivals.get(field).isEmpty()) {
+                byField.put(fields.name(field).copy(), rivals.get(field));
+                fieldBytes += FIELD_BYTES + fields.name(field).size();
+            }
         }
         own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
     }
@@ -122,6 +140,12 @@ public final class Standing {
             return;
         }
         Tag shown = rivals.getLast();
+        if (shown.clock() == ownClock && resolves.isEmpty()) {
+            // A writer mostly overwrites its own value, and then thousands of conflicts need no looking at.
+            rivals.removeLast();
+            forgetValue(shown);
+            return;
+        }
         Predicate<Tag> goes = rival ->
                 rival.equals(shown) || rival.clock() == ownClock || (!resolves.isEmpty() && resolves.contains(rival));
         for (Tag lost : remove(name, goes)) {
@@ -184,8 +208,11 @@ public final class Standing {
             fieldBytes -= rivals.isEmpty() ? FIELD_BYTES + name.size() : 0;
             return rivals.isEmpty() ? null : rivals;
         });
-        gone.forEach(tag -> valueCounts.computeIfPresent(tag, (_, count) -> count == 1 ? null : count - 1));
-
+        gone.forEach(this::forgetValue);
         return gone;
+    }
+
+    private void forgetValue(Tag tag) {
+        valueCounts.computeIfPresent(tag, (_, count) -> count == 1 ? null : count - 1);
     }
 }

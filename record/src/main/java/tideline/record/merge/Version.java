@@ -46,16 +46,6 @@ record Version(int kind, long stamp, long clock, long tick, Slice names, Slice v
         values.writeTo(out);
     }
 
-    List<Cell> cells() {
-        ByteReader nameReader = new ByteReader(names.bytes(), names.from(), names.size());
-        ByteReader valueReader = new ByteReader(values.bytes(), values.from(), values.size());
-        List<Cell> cells = new ArrayList<>();
-        while (nameReader.remaining() > 0) {
-            cells.add(new Cell(Slice.read(names.bytes(), nameReader), Slice.read(values.bytes(), valueReader)));
-        }
-        return cells;
-    }
-
     Version with(Slice otherNames, Slice otherValues) {
         return new Version(kind, stamp, clock, tick, otherNames, otherValues);
     }
