@@ -106,7 +106,8 @@ public final class Lineage {
 
     /** A tag as users see it: {@code writer:clock:tick}. */
     public String format(Tag tag) {
-        return require(tag.clock()).writer() + ":" + HexFormat.of().toHexDigits(tag.clock()) + ":" + tag.tick();
+        String writer = writerOf(tag.clock()) instanceof String known ? known : require(tag.clock()).writer();
+        return writer + ":" + HexFormat.of().toHexDigits(tag.clock()) + ":" + tag.tick();
     }
 
     /** The tag that {@link #format} would have printed so, on any replica, or null if the text is no tag. */

@@ -1,5 +1,7 @@
 package tideline.record;
 
+import tideline.clock.ByteWriter;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -14,9 +16,12 @@ import tideline.clock.Tag;
  */
 public final class EntityTag {
     private static final int HASH_BYTES = 16;
+    private static final int MAX_PENDING_BYTES = 8 << 10;
 
     private final MessageDigest hash;
-    private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
+
+    /** A contended record has tens of thousands of small parts, and a digest is slow to take each alone. */
+    private final ByteWriter pending = new ByteWriter(256);
 
     private EntityTag() {
         try {
@@ -36,6 +41,7 @@ public final class EntityTag {
             entityTag.add(conflict.field());
             entityTag.add(conflict.tag());
         }
+        entityTag.hashPending();
         return '"' + HexFormat.of().formatHex(entityTag.hash.digest(), 0, HASH_BYTES) + '"';
     }
 
@@ -51,10 +57,20 @@ public final class EntityTag {
 
     private void add(byte[] bytes) {
         add(bytes.length);
-        hash.update(bytes);
+        if (pending.size() + bytes.length > MAX_PENDING_BYTES) {
+            hashPending();
+            hash.update(bytes);
+        } else {
+            pending.raw(bytes);
+        }
     }
 
     private void add(long value) {
-        hash.update(number.putLong(0, value).array());
+        pending.fixedLong(value);
+    }
+
+    private void hashPending() {
+        hash.update(pending.buffer(), 0, pending.size());
+        pending.clear();
     }
 }

@@ -32,6 +32,9 @@ final class Reads {
 
     private static final int SMALL_RECORD_BYTES = 32 * 1024;
 
+    /** Merging more entries than this only to learn that the record is not small would double the cost of reading it. */
+    private static final int MAYBE_SMALL_BYTES = 2 * SMALL_RECORD_BYTES;
+
     /** U+10FFFF is the last character in byte order, so no legal id comes after this. */
     private static final String AFTER_EVERY_ID =
             Character.toString(Character.MAX_CODE_POINT).repeat(Key.MAX_ID_BYTES / 4);
@@ -52,7 +55,7 @@ final class Reads {
         Key key = call.key();
         State state = awaitCondition(call);
         try (View view = store.view()) {
-            if (view.find(key) instanceof RecordState entries) {
+            if (view.find(key) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
                 Merged record = entries.visible(key);
                 if (record == null) {
                     throw missing(state);

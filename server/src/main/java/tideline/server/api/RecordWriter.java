@@ -1,5 +1,9 @@
 package tideline.server.api;
 
+import com.fasterxml.jackson.core.io.SerializedString;
+
+import com.fasterxml.jackson.core.SerializableString;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -15,6 +19,9 @@ import tideline.record.Write;
 
 /** Records and writes as clients see them. */
 record RecordWriter(JsonGenerator json, Lineage lineage) {
+    private static final SerializableString VALUE = new SerializedString("value");
+    private static final SerializableString TAG = new SerializedString("tag");
+
     /** For answers whose path already names the collection. */
     void write(Merged record) throws IOException {
         json.writeStartObject();
@@ -66,7 +73,8 @@ record RecordWriter(JsonGenerator json, Lineage lineage) {
     private void writeBody(List<Field> fields) throws IOException {
         json.writeObjectFieldStart("body");
         for (Field field : fields) {
-            writeAsWritten(field.name(), field);
+            json.writeFieldName(field.name());
+            writeValue(field);
         }
         json.writeEndObject();
     }
@@ -83,8 +91,10 @@ record RecordWriter(JsonGenerator json, Lineage lineage) {
                 json.writeArrayFieldStart(name);
             }
             json.writeStartObject();
-            writeAsWritten("value", conflict.field());
-            json.writeStringField("tag", lineage.format(conflict.tag()));
+            json.writeFieldName(VALUE);
+            writeValue(conflict.field());
+            json.writeFieldName(TAG);
+            json.writeString(lineage.format(conflict.tag()));
             json.writeEndObject();
         }
         if (name != null) {
@@ -93,8 +103,7 @@ record RecordWriter(JsonGenerator json, Lineage lineage) {
         json.writeEndObject();
     }
 
-    private void writeAsWritten(String name, Field field) throws IOException {
-        json.writeFieldName(name);
+    private void writeValue(Field field) throws IOException {
         json.writeRawValue(field.json() == null ? "null" : new String(field.json(), UTF_8));
     }
 }
