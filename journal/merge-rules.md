@@ -38,6 +38,8 @@ The model found no wrong answer, and could not find our worst mistake. The origi
 each edit, so one batch that added 10,000 fields to a record held up all writes for 16 s. It now keeps an index by field
 for the length of a batch (`Standing`), and that batch takes 0.2 s.
 
+[large-records.md](large-records.md) tells how the same rules merge a record that does not fit in memory.
+
 ## What stays unbounded
 
 Removals are never dropped, since an absent replica may hold what they remove. They are bounded for each clock, and a

@@ -106,7 +106,9 @@ public final class Lineage {
 
     /** A tag as users see it: {@code writer:clock:tick}. */
     public String format(Tag tag) {
-        String writer = writerOf(tag.clock()) instanceof String known ? known : require(tag.clock()).writer();
+        String writer = writerOf(tag.clock()) instanceof String known
+                ? known
+                : require(tag.clock()).writer();
         return writer + ":" + HexFormat.of().toHexDigits(tag.clock()) + ":" + tag.tick();
     }
 

@@ -1,13 +1,11 @@
 package tideline.record;
 
-import tideline.clock.ByteWriter;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import tideline.clock.ByteWriter;
 import tideline.clock.Tag;
 
 /**

@@ -1,7 +1,5 @@
 package tideline.record.merge;
 
-import tideline.clock.Tag;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,6 +10,7 @@ import tideline.clock.ByteWriter;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.LongTable;
+import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -76,7 +75,8 @@ public record RecordState(byte[] bytes) implements StoredRecord {
                 if (shown.get(field) instanceof Shown winner) {
                     winner.losers().add(new Conflict(new Field(winner.field().name(), value.content()), tag));
                 } else {
-                    shown.set(field, new Shown(new Field(fields.name(field).text(), value.content()), new ArrayList<>()));
+                    shown.set(
+                            field, new Shown(new Field(fields.name(field).text(), value.content()), new ArrayList<>()));
                 }
             }
         }
@@ -152,7 +152,8 @@ public record RecordState(byte[] bytes) implements StoredRecord {
             }
         }
         return Reducer.reduce(
-                versions, firstRemoval == bytes.length ? new Removals(List.of()) : removalsAimedAt(versions, firstRemoval));
+                versions,
+                firstRemoval == bytes.length ? new Removals(List.of()) : removalsAimedAt(versions, firstRemoval));
     }
 
     private Removals removalsAimedAt(List<Version> versions, int from) {

@@ -1,12 +1,9 @@
 package tideline.record.merge;
 
-import tideline.clock.LongTable;
-
-import java.util.BitSet;
-
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import tideline.clock.LongTable;
 
 /**
  * The merge rules themselves. Walks a record's versions from the highest stamp down, and keeps each value unless
@@ -80,7 +77,11 @@ final class Reducer {
         boolean isKeep = version.kind() == Version.KEEP;
         boolean isAllRemoved = !isKeep && isRemovedFromEveryField(version);
         boolean hasSiblings = versionCounts.get(version.clock()) > 1;
-        if (!hasSiblings && !isAllRemoved && !removals.anyNamesField() && hiddenFields.isEmpty() && (isKeep || !hasOlder)) {
+        if (!hasSiblings
+                && !isAllRemoved
+                && !removals.anyNamesField()
+                && hiddenFields.isEmpty()
+                && (isKeep || !hasOlder)) {
             return version;
         }
         long firstSlot = slots.firstOf(version.clock());

@@ -1,7 +1,5 @@
 package tideline.record.merge;
 
-import java.util.ArrayList;
-import java.util.List;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.Tag;

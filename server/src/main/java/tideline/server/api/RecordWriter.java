@@ -1,12 +1,10 @@
 package tideline.server.api;
 
-import com.fasterxml.jackson.core.io.SerializedString;
-
-import com.fasterxml.jackson.core.SerializableString;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
