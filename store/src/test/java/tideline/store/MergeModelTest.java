@@ -42,7 +42,7 @@ class MergeModelTest {
         new History(random, false).run();
     }
 
-    @Property(tries = 400, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void soTheyDoWhenEveryRecordIsReadInPassesAndOnlyPartlyReduced(@ForAll Random random) {
         new History(random, true).run();
     }

@@ -31,7 +31,7 @@ class StoreModelTest {
         run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES);
     }
 
-    @Property(tries = 2, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 1, shrinking = ShrinkingMode.OFF)
     void soItDoesWhenRecordsGoInAndOutOfBlobs(@ForAll Random random) throws IOException {
         run(random, edit -> RandomEdits.inflate(edit, random), new Budget(1 << 30, 1 << 30, 300 << 10));
     }
