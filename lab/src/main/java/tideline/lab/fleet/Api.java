@@ -80,13 +80,18 @@ public final class Api {
 
     /** The body of a successful answer that may be long, or endless. The caller closes it. */
     public InputStream stream(String path) throws IOException, InterruptedException {
-        HttpResponse<InputStream> response = HTTP.send(request(path).build(), BodyHandlers.ofInputStream());
+        HttpResponse<InputStream> response = open(path);
         if (response.statusCode() == 200) {
             return response.body();
         }
         try (InputStream problem = response.body()) {
             throw new IOException("HTTP " + response.statusCode() + ": " + new String(problem.readAllBytes(), UTF_8));
         }
+    }
+
+    /** An answer of any status, whose body the caller closes. */
+    public HttpResponse<InputStream> open(String path) throws IOException, InterruptedException {
+        return HTTP.send(request(path).build(), BodyHandlers.ofInputStream());
     }
 
     boolean answers() throws InterruptedException {

@@ -1,5 +1,6 @@
 package tideline.lab.rig;
 
+import tideline.lab.extremes.ExtremesCommand;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -36,7 +37,7 @@ import tideline.server.certs.Authority;
 @Command(
         name = "rig",
         mixinStandardHelpOptions = true,
-        subcommands = ReportCommand.class,
+        subcommands = {ReportCommand.class, ExtremesCommand.class},
         description = {
             "Runs a scenario of load and faults on real processes, and checks the five promises.",
             "On several machines, run it on each with --hosts, --index and --start, gather the records, and run 'rig report' on them."

@@ -1,0 +1,153 @@
+package tideline.lab.extremes;
+
+import static tideline.lab.extremes.Listing.enter;
+import static tideline.lab.extremes.Listing.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import tideline.lab.fleet.Api;
+
+/** One client of one replica. Each method makes a call, and holds all of the answer against what was written. */
+record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputStream> pace) {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
+
+    void get(LoadWriter writer, int record) throws IOException, InterruptedException {
+        var listing = new Listing(writer, replica, record);
+        HttpResponse<InputStream> answer =
+                replica.open("/v1/records/" + writer.load().collection(record) + "/" + Load.id(record));
+        boolean restoring = answer.headers().allValues("Tideline-State").contains("restoring");
+        try (JsonParser json = JSON.createParser(pace.apply(answer.body()))) {
+            json.nextToken();
+            if (answer.statusCode() == 200) {
+                listing.addRecord(json);
+            } else {
+                WrongAnswer.unless(answer.statusCode() == (restoring ? 503 : 404), "a GET got %s", answer);
+            }
+        }
+        listing.finish(record + 1);
+    }
+
+    void scan(LoadWriter writer, int first, int limit) throws IOException, InterruptedException {
+        Load load = writer.load();
+        var listing = new Listing(writer, replica, first);
+        String path = "/v1/records/" + load.collection(first) + "?limit=" + limit + "&after=" + Load.id(first - 1);
+        try (JsonParser json = open(first == 0 ? path.replaceFirst("&.*", "") : path)) {
+            json.nextToken();
+            enter(json, "records");
+            int count = 0;
+            for (; json.nextToken() == JsonToken.START_OBJECT; count++) {
+                listing.addRecord(json);
+            }
+            String next = text(json, "next");
+            boolean isLast = json.currentToken() == JsonToken.VALUE_NULL;
+            WrongAnswer.unless(
+                    isLast ? count <= limit : count == limit && next.equals(Load.id(listing.lastRecord())),
+                    "%s gave %d records, and next=%s",
+                    path,
+                    count,
+                    next);
+            listing.finish(!isLast ? 0 : load.collectionEach() ? first + 1 : load.records());
+        }
+    }
+
+    void export() throws IOException, InterruptedException {
+        Map<String, Listing> listings = listAll();
+        try (JsonParser json = open("/v1/export")) {
+            while (json.nextToken() != null) {
+                listingOf(text(json, "collection"), listings).addRecord(json);
+            }
+        }
+        writers.forEach(writer ->
+                listingOf(writer.load().name(), listings).finish(writer.load().records()));
+    }
+
+    void collections() throws IOException, InterruptedException {
+        Map<String, Listing> listings = listAll();
+        try (JsonParser json = open("/v1/collections")) {
+            json.nextToken();
+            enter(json, "collections");
+            while (json.nextTextValue() instanceof String name) {
+                Listing listing = listingOf(name, listings);
+                if (name.contains("-")) {
+                    listing.addName(Load.recordOf(name.substring(name.indexOf('-') + 1)));
+                } else {
+                    listings.remove(name);
+                }
+            }
+        }
+        // A shared collection that is listed says too little to check, and has been taken out.
+        for (LoadWriter writer : writers) {
+            if (listings.get(writer.load().name()) instanceof Listing listing) {
+                listing.finish(writer.load().records());
+            }
+        }
+    }
+
+    void conflicts() throws IOException, InterruptedException {
+        WrongAnswer.unless(replica.get("/v1/conflicts").json().required("records").isEmpty(), "there are conflicts");
+    }
+
+    /** Follows a collection from the start of the log, as far as the replica is known to have it. */
+    void feed(LoadWriter writer) throws IOException, InterruptedException {
+        Load load = writer.load();
+        long wanted = writer.shownAt(replica);
+        int stride = load.collectionEach() ? load.records() : 1;
+        InputStream events = pace.apply(replica.stream("/v1/changes?from=oldest&collection=" + load.collection(0)));
+        try (var lines = new BufferedReader(new InputStreamReader(events, StandardCharsets.ISO_8859_1))) {
+            for (long edit = 0; edit < wanted; ) {
+                String line = lines.readLine();
+                WrongAnswer.unless(line != null && !line.equals("event: reset"), "a feed ended with %s", line);
+                if (line != null && line.startsWith("data: {\"op\"")) {
+                    checkChange(load, edit, line.substring("data: ".length()));
+                    edit += stride;
+                }
+            }
+        }
+    }
+
+    private static void checkChange(Load load, long edit, String change) throws IOException {
+        int record = (int) (edit % load.records());
+        int round = (int) (edit / load.records());
+        try (JsonParser json = JSON.createParser(change)) {
+            json.nextToken();
+            List<String> found = List.of(text(json, "op"), text(json, "collection"), text(json, "id"));
+            List<String> wanted = List.of(load.op(round), load.collection(record), Load.id(record));
+            WrongAnswer.unless(found.equals(wanted), "a feed gave %s in place of %s", found, wanted);
+            if (!load.op(round).equals("delete")) {
+                enter(json, "body");
+                WrongAnswer.unless(ReadWindow.readRound(json) == round, "a feed gave the wrong round for %s", found);
+                ReadWindow.readFields(load, record, round, round, json);
+            }
+        }
+    }
+
+    private Map<String, Listing> listAll() {
+        Map<String, Listing> listings = new HashMap<>();
+        writers.forEach(writer -> listings.put(writer.load().name(), new Listing(writer, replica, 0)));
+        return listings;
+    }
+
+    private static Listing listingOf(String collection, Map<String, Listing> listings) {
+        int dash = collection.indexOf('-');
+        return Objects.requireNonNull(
+                listings.get(dash < 0 ? collection : collection.substring(0, dash)), collection);
+    }
+
+    private JsonParser open(String path) throws IOException, InterruptedException {
+        return JSON.createParser(pace.apply(replica.stream(path)));
+    }
+}
