@@ -12,9 +12,12 @@ import tideline.store.work.Workers;
 record Budget(long flushBytes, long backlogBytes, int pageBytes) {
     private static final long MIB = 1 << 20;
 
+    /** What the largest batch and a block in each stage take, however small the heap. The runs share out the rest. */
+    private static final long FIXED_BYTES = 208 * MIB;
+
     static Budget forHeap(long heapBytes) {
-        return new Budget(
-                Math.clamp(heapBytes / 24, 2 * MIB, 48 * MIB), Math.clamp(heapBytes / 5, 8 * MIB, 768 * MIB), 4 << 20);
+        long backlogBytes = Math.clamp(Math.min(heapBytes / 5, (heapBytes - FIXED_BYTES) / 4), 8 * MIB, 768 * MIB);
+        return new Budget(Math.min(Math.min(heapBytes / 24, backlogBytes / 4), 48 * MIB), backlogBytes, 4 << 20);
     }
 
     /**

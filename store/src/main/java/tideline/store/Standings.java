@@ -48,7 +48,8 @@ public final class Standings {
     /** Fewer are read sooner than another thread can be woken. */
     private static final int KEYS_TO_A_READER = 100;
 
-    private static final int MOST_READERS = 8;
+    /** Each may take some tens of megabytes for a record of very many fields. */
+    private static final int MOST_READERS = Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 20), 1, 8);
 
     /** @param step when it was last right. It has taken in every local write since. */
     private record Known(Standing standing, long step, long sizeBytes) {}

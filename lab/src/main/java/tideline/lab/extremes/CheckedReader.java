@@ -98,7 +98,8 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
     }
 
     void conflicts() throws IOException, InterruptedException {
-        WrongAnswer.unless(replica.get("/v1/conflicts").json().required("records").isEmpty(), "there are conflicts");
+        WrongAnswer.unless(
+                replica.get("/v1/conflicts").json().required("records").isEmpty(), "there are conflicts");
     }
 
     /** Follows a collection from the start of the log, as far as the replica is known to have it. */
@@ -143,8 +144,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
 
     private static Listing listingOf(String collection, Map<String, Listing> listings) {
         int dash = collection.indexOf('-');
-        return Objects.requireNonNull(
-                listings.get(dash < 0 ? collection : collection.substring(0, dash)), collection);
+        return Objects.requireNonNull(listings.get(dash < 0 ? collection : collection.substring(0, dash)), collection);
     }
 
     private JsonParser open(String path) throws IOException, InterruptedException {

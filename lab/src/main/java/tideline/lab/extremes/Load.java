@@ -71,7 +71,10 @@ record Load(
                 case ROUNDS -> rounds = extreme(edits / records, random);
             }
         }
-        long spare = volumeBytes / records / rounds / (EDIT_COST_BYTES + (long) fields * (valueBytes + FIELD_OVERHEAD_BYTES));
+        long spare = volumeBytes
+                / records
+                / rounds
+                / (EDIT_COST_BYTES + (long) fields * (valueBytes + FIELD_OVERHEAD_BYTES));
         boolean moreRecords = random.nextBoolean();
         records *= moreRecords ? (int) Math.max(1, spare) : 1;
         rounds *= moreRecords ? 1 : (int) Math.max(1, spare);
@@ -132,10 +135,12 @@ record Load(
     }
 
     private static int extreme(long most, RandomGenerator random) {
-        return (int) Math.max(1, switch (random.nextInt(4)) {
-            case 0 -> 1;
-            case 1 -> (long) Math.pow(Math.max(1, most), random.nextDouble());
-            default -> most;
-        });
+        return (int) Math.max(
+                1,
+                switch (random.nextInt(4)) {
+                    case 0 -> 1;
+                    case 1 -> (long) Math.pow((double) Math.max(1, most), random.nextDouble());
+                    default -> most;
+                });
     }
 }

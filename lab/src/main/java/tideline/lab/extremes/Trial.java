@@ -1,8 +1,9 @@
 package tideline.lab.extremes;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,7 +61,7 @@ final class Trial implements AutoCloseable {
     /** Returns a summary if all was well. */
     String run() throws IOException, InterruptedException, ExecutionException {
         together(List.of(depot::start, train::start));
-        train.api().get("/v1/status?wait_for=current&timeout=60s").json();
+        api(train).get("/v1/status?wait_for=current&timeout=60s").json();
 
         link.cut();
         link.reset();
@@ -72,11 +73,11 @@ final class Trial implements AutoCloseable {
         noteMemory(train);
         train.kill();
         train.wipe();
-        writers.forEach(writer -> writer.noteWiped(train.api()));
+        writers.forEach(writer -> writer.noteWiped(api(train)));
         link.cut();
         train.start();
         run(Phase.SNAPSHOT, List.of(depot, train));
-        WrongAnswer.unless(train.api().status().at("/received/snapshots").asInt() > 0, "there was no snapshot");
+        WrongAnswer.unless(api(train).status().at("/received/snapshots").asInt() > 0, "there was no snapshot");
 
         together(List.of(() -> checkAll(depot), () -> checkAll(train)));
         WrongAnswer.unless(digest(depot).equals(digest(train)), "the digests differ");
@@ -112,16 +113,15 @@ final class Trial implements AutoCloseable {
     }
 
     /** Writes a new load to each of these replicas while a crowd reads, until both have all that can reach them. */
-    private void run(Phase phase, List<ReplicaProcess> homes)
-            throws InterruptedException, ExecutionException {
+    private void run(Phase phase, List<ReplicaProcess> homes) throws InterruptedException, ExecutionException {
         List<Work> writing = new ArrayList<>();
         for (ReplicaProcess home : homes) {
             Load load = Load.draw("load" + writers.size(), (long) size.loadMegabytes() << 20, random);
             progress.accept(phase + ", at the " + home.spec().name() + ": " + load);
-            writers.add(new LoadWriter(load, home.api()));
+            writers.add(new LoadWriter(load, api(home)));
             writing.add(writers.getLast()::writeAll);
         }
-        var crowd = new Crowd(List.of(depot.api(), train.api()), List.copyOf(writers), phase != Phase.SNAPSHOT);
+        var crowd = new Crowd(List.of(api(depot), api(train)), List.copyOf(writers), phase != Phase.SNAPSHOT);
         List<Callable<Integer>> tasks = new ArrayList<>();
         for (int i = 0; i < size.clients(); i++) {
             tasks.add(crowd.client(random.split()));
@@ -151,7 +151,9 @@ final class Trial implements AutoCloseable {
     }
 
     private void awaitLogCut() throws IOException, InterruptedException {
-        for (int polls = 0; depot.api().get("/v1/clocks").json().required("oldest").isEmpty(); polls++) {
+        for (int polls = 0;
+                api(depot).get("/v1/clocks").json().required("oldest").isEmpty();
+                polls++) {
             WrongAnswer.unless(polls < 6_000, "the depot never cut its log");
             Thread.sleep(50);
         }
@@ -159,13 +161,13 @@ final class Trial implements AutoCloseable {
 
     private void awaitAllShown() throws IOException, InterruptedException {
         for (LoadWriter writer : writers) {
-            writer.awaitShownAt(depot.api());
-            writer.awaitShownAt(train.api());
+            writer.awaitShownAt(api(depot));
+            writer.awaitShownAt(api(train));
         }
     }
 
     private void checkAll(ReplicaProcess replica) throws IOException, InterruptedException {
-        new CheckedReader(replica.api(), writers, UnaryOperator.identity()).export();
+        new CheckedReader(api(replica), writers, UnaryOperator.identity()).export();
         noteMemory(replica);
     }
 
@@ -179,8 +181,13 @@ final class Trial implements AutoCloseable {
                 bytes >> 20);
     }
 
+    /** A huge record may cost any amount of time, so only a replica that is stuck should meet the time-out. */
+    private static Api api(ReplicaProcess replica) {
+        return new Api(replica.spec().http(), Duration.ofMinutes(30));
+    }
+
     private static String digest(ReplicaProcess replica) throws IOException, InterruptedException {
-        return replica.api().get("/v1/digest").json().required("digest").asText();
+        return api(replica).get("/v1/digest").json().required("digest").asText();
     }
 
     private void together(List<Work> jobs) throws InterruptedException, ExecutionException {

@@ -1,6 +1,5 @@
 package tideline.lab.rig;
 
-import tideline.lab.extremes.ExtremesCommand;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tideline.lab.extremes.ExtremesCommand;
 import tideline.lab.fleet.Folders;
 import tideline.lab.fleet.Ports;
 import tideline.lab.fleet.ReplicaSpec;

@@ -1,11 +1,14 @@
 package tideline.server.api;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
 import tideline.record.merge.StoredRecord;
 import tideline.store.RecordCursor;
 import tideline.store.View;
@@ -13,9 +16,10 @@ import tideline.store.View;
 /** A view that asks before each step whether its reader should pause, and frees its cursors' memory if so. */
 final class PacedView implements View {
     interface Pace {
-        boolean isPauseDue() throws IOException;
+        /** Throws if the read should end here. */
+        void requireWanted() throws IOException;
 
-        void pause() throws IOException;
+        default void pauseIfDue(Runnable beforePausing) throws IOException {}
     }
 
     /** Carries a pace's failure through the view's methods, apart from the store's own failures. */
@@ -52,7 +56,7 @@ final class PacedView implements View {
     @Override
     public StoredRecord find(Key key) {
         pauseIfDue();
-        return view.find(key);
+        return interruptible(view.find(key));
     }
 
     @Override
@@ -70,14 +74,48 @@ final class PacedView implements View {
         view.close();
     }
 
-    private void pauseIfDue() {
+    /** Merging a large record can take minutes. It cannot pause, since it holds memory, but it can be given up. */
+    private StoredRecord interruptible(StoredRecord record) {
+        return record instanceof LargeRecord large
+                ? new LargeRecord(large.sources().stream()
+                        .<EntrySource>map(InterruptibleSource::new)
+                        .toList())
+                : record;
+    }
+
+    private void requireWanted() {
         try {
-            if (pace.isPauseDue()) {
-                open.forEach(RecordCursor::suspend);
-                pace.pause();
-            }
+            pace.requireWanted();
         } catch (IOException e) {
             throw new Interruption(e);
+        }
+    }
+
+    private void pauseIfDue() {
+        try {
+            pace.requireWanted();
+            pace.pauseIfDue(() -> open.forEach(RecordCursor::suspend));
+        } catch (IOException e) {
+            throw new Interruption(e);
+        }
+    }
+
+    private final class InterruptibleSource implements EntrySource {
+        private final EntrySource source;
+
+        InterruptibleSource(EntrySource source) {
+            this.source = source;
+        }
+
+        @Override
+        public long sizeBytes() {
+            return source.sizeBytes();
+        }
+
+        @Override
+        public ByteBuffer from(long position) {
+            requireWanted();
+            return source.from(position);
         }
     }
 
@@ -102,7 +140,7 @@ final class PacedView implements View {
 
         @Override
         public StoredRecord stored() {
-            return cursor.stored();
+            return interruptible(cursor.stored());
         }
 
         @Override

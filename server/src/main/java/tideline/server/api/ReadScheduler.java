@@ -126,16 +126,13 @@ final class ReadScheduler {
         }
     }
 
-    /** A buffered read cannot pause, so it is abandoned instead. */
+    /** A buffered read never pauses. It is abandoned instead. */
     private record Limit(SpooledOutput out, long startNanos) implements PacedView.Pace {
         @Override
-        public boolean isPauseDue() {
-            return out.spooledBytes() > MAX_BUFFERED_BYTES || System.nanoTime() - startNanos > MAX_BUFFERED_NANOS;
-        }
-
-        @Override
-        public void pause() throws IOException {
-            throw new SpooledOutput.OverflowException();
+        public void requireWanted() throws IOException {
+            if (out.spooledBytes() > MAX_BUFFERED_BYTES || System.nanoTime() - startNanos > MAX_BUFFERED_NANOS) {
+                throw new SpooledOutput.OverflowException();
+            }
         }
     }
 
@@ -144,6 +141,7 @@ final class ReadScheduler {
         private final Request request;
         private final SpooledOutput out;
         private long startNanos = System.nanoTime();
+        private boolean isSliceOver;
 
         Slicing(Request request, SpooledOutput out) {
             this.request = request;
@@ -151,21 +149,24 @@ final class ReadScheduler {
         }
 
         @Override
-        public boolean isPauseDue() throws IOException {
-            if (System.nanoTime() - startNanos < SLICE_NANOS) {
-                return out.isClientBehind();
+        public void requireWanted() throws IOException {
+            if (System.nanoTime() - startNanos > SLICE_NANOS) {
+                request.requireClient();
+                startNanos = System.nanoTime();
+                isSliceOver = true;
             }
-            request.requireClient();
-            startNanos = System.nanoTime();
-            return out.isClientBehind() || slices.hasQueuedThreads();
         }
 
         @Override
-        public void pause() throws IOException {
-            request.release(slices);
-            out.drain();
-            request.acquire(slices);
-            startNanos = System.nanoTime();
+        public void pauseIfDue(Runnable beforePausing) throws IOException {
+            if (out.isClientBehind() || (isSliceOver && slices.hasQueuedThreads())) {
+                beforePausing.run();
+                request.release(slices);
+                out.drain();
+                request.acquire(slices);
+                startNanos = System.nanoTime();
+                isSliceOver = false;
+            }
         }
     }
 }

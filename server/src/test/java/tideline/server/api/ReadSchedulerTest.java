@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
 import tideline.record.merge.StoredRecord;
 import tideline.server.TestServer;
@@ -105,6 +107,17 @@ class ReadSchedulerTest implements Handler {
         eventually("all have ended", lastingViews::isEmpty);
     }
 
+    @Test
+    void oneRecordThatTakesForEverHoldsUpNoShortReadAndEndsWithItsClient() throws Exception {
+        start(1 << 30);
+        Socket client = ask("/huge/0/0");
+        eventually("it has been moved out of the way", () -> !lastingViews.isEmpty());
+        assertEquals(10, answerBytes(ask("/run/1/10")));
+        client.setSoLinger(true, 0);
+        client.close();
+        eventually("it has ended", lastingViews::isEmpty);
+    }
+
     @Override
     public Response handle(Request request) {
         List<String> path = request.target().path();
@@ -112,13 +125,21 @@ class ReadSchedulerTest implements Handler {
         byte[] each = "~".repeat(Integer.parseInt(path.get(2))).getBytes(ISO_8859_1);
         Reading reading = (view, out) -> {
             assertFalse(Thread.currentThread().isVirtual());
+            if (path.getFirst().equals("huge")) {
+                EntrySource entries = ((LargeRecord) view.find(new Key("c", "huge")))
+                        .sources()
+                        .getFirst();
+                while (entries.from(0).hasRemaining()) {
+                    Thread.onSpinWait();
+                }
+            }
             RecordCursor cursor = view.all(null);
             for (long i = 0; i < keys && cursor.next(); i++) {
                 out.write(each);
             }
         };
         return Response.of(200, "text/plain", (OutputStream out) -> {
-            if (path.getFirst().equals("run")) {
+            if (!path.getFirst().equals("stream")) {
                 scheduler.run(reading, request, out);
             } else {
                 scheduler.stream(reading, request, out);
@@ -204,8 +225,8 @@ class ReadSchedulerTest implements Handler {
         }
 
         @Override
-        public RecordState find(Key key) {
-            return RecordState.EMPTY;
+        public StoredRecord find(Key key) {
+            return new LargeRecord(List.of(EntrySource.of(new byte[1], 0, 1)));
         }
     }
 }

@@ -9,7 +9,8 @@ import tideline.record.merge.Entries;
 
 /** Turns writes into runs. It reads nothing else, so blocks can be folded in any order and on any thread. */
 public final class Fold {
-    private static final int MAX_KEPT_PILE_BYTES = 16 << 20;
+    private static final long MAX_KEPT_PILE_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
     private static final ThreadLocal<Pile> SPARE_PILE = ThreadLocal.withInitial(Pile::new);
 
     private Fold() {}

@@ -1,0 +1,47 @@
+# Slow clients and long reads
+
+**The problem.** An outside check ended or stalled a replica with six kinds of legal request. They had one cause: an answer was made at the pace at
+which its client read it, so whatever making it needed (a view and its runs, cursors, a record, a decoded block, a carrier thread) was held for as long as
+the client pleased. Admission counted 64 answers, whatever their size. We reproduced each case against `9e0b540` before changing anything.
+
+One run each, with the default heap, on a machine that eight others were using:
+
+| case | `9e0b540` | `6f534a3` |
+|---|---|---|
+| a 10,000-record page opened at 1 Mbit/s every 250 MB of a 4 GB catch-up | out of memory at the 12th | caught up, with 16 open |
+| `/v1/collections` over 1,500 collections of one 900 KB record | out of memory | 1.8 s |
+| 64 clients read one 40 MiB record | out of memory | all answered |
+| four 14 MiB batches at a steady 25 Mbit/s | three refused | all saved |
+| the slowest PUT, while four clients poll 4 million deleted ids | 4.1 s | 18 ms |
+| the slowest of those polls | 4.4 s | 10.8 s |
+| a healthy feed of 56 MB beside 16 stalled ones | nothing in 20 s | 0.3 s |
+
+The polls got slower because long reads now get two threads where they used to take all four.
+
+**What we weighed.** None of the losers was built. Each fails on paper.
+
+| option | why not |
+|---|---|
+| admit by bytes, and keep making answers at the client's pace | A slow reader then holds bytes that a quick one needs. And a page's size is known only once it has been read. |
+| end a page early at a byte limit | Clients may take a short page for the last. It does nothing for an export. |
+| spool every answer whole | An export is 60 GB, and reads must go on when the disk is full. |
+| flush before every scan, so that no view has runs | A flush for each page would multiply level-0 files and slow a catch-up. |
+| write a stalled view's runs to a file | Up to 500 MB of writing for each slow reader, to deliver 14 MB. |
+
+**What won** combines the third and the fourth, each where it is cheap. A read is first tried *buffered*: made at the store's speed into a spool (memory,
+then an unlinked file), with its view closed before a byte is sent. Past a second or 64 MB it is abandoned, and starts again *streamed* from a view of the
+disk alone, which the flush pays for. A streamed read works in slices, and between them holds no cursor and no permit. Starting again wastes at most a second,
+and is safe because nothing has been sent. Feeds do the same with blocks, and request bodies wait in a spool of their own until they are whole.
+
+**When there is no room to spool** (2 GiB are in use, or the disk has under 256 MB free) everything falls back to waiting for the client, with the permit held.
+Only then can a client be in another's way, and only then is one dropped for stalling 3 s.
+
+**A wrong guess.** We meant to cure the stalled writes with more `Thread.yield`. But one step of a cursor can be a native call or the merge of a huge record,
+and neither yields. So these reads left the carrier threads altogether, for platform threads that the kernel pre-empts.
+
+## The lineage
+
+The same check suspected the change feed of walking the whole lineage, and had seen a depot's writes stall for 0.6 s while an empty train joined. The walk was real,
+but the feed was the lesser user: the *verdict* counts what a requester lacks, on the loop, and an empty one lacks every clock that ever was. Each clock now
+stores how many writes its ancestors made (8 bytes, or 19 MB for a year of daily restarts), so a writer of whom nothing is held costs one step.
+`VerdictTest` measures the work by allocation: it was 49 MB for 100,000 clocks.
