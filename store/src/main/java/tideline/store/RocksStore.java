@@ -116,7 +116,8 @@ public final class RocksStore implements Store {
             makeRoom(budget.backlogBytes());
         } catch (DiskFullException _) {
             // Room for all that local writes may pile up, and for the remote ones that were waiting behind them.
-            makeRoom(3 * budget.backlogBytes());
+            // No client or peer is being served yet, so what is usually kept back for them can be used too.
+            makeRoom(Math.max(3 * budget.backlogBytes(), Runtime.getRuntime().maxMemory() * 3 / 5));
         }
         show(blocks);
     }

@@ -54,6 +54,10 @@ final class Wire extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final Permits permits;
     private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
+
+    /** At most two messages are unsent. Netty's own writability will not do, as it flickers while one is handed over. */
+    private ChannelFuture sentBefore;
+
     private ChannelFuture sent;
     private volatile long deadlineNanos;
     private volatile boolean midRequest;
@@ -64,6 +68,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.permits = permits;
         this.sent = channel.newSucceededFuture();
+        this.sentBefore = sent;
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, MAX_CHUNK_BYTES));
         channel.pipeline().addLast(new Decoder(), new HttpResponseEncoder(), this);
         var alarm = channel.eventLoop()
@@ -110,20 +115,21 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     /** Whether the next {@link #send} will return without waiting. */
     boolean isWritable() {
-        return channel.isWritable();
+        return sentBefore.isDone();
     }
 
     void send(Object message) throws IOException {
         long start = System.nanoTime();
-        while (!channel.isWritable() && !sent.awaitUninterruptibly(ALARM_MILLIS)) {
+        while (!sentBefore.awaitUninterruptibly(ALARM_MILLIS)) {
             Duration patience = permits.areWanted() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
             if (System.nanoTime() - start > patience.toNanos()) {
                 throw new IOException("the client has stopped reading");
             }
         }
-        if (sent.cause() != null) {
-            throw new IOException("the client has gone", sent.cause());
+        if (sentBefore.cause() != null) {
+            throw new IOException("the client has gone", sentBefore.cause());
         }
+        sentBefore = sent;
         sent = channel.writeAndFlush(message);
     }
 
