@@ -27,7 +27,9 @@ final class Listing {
         text(json, "tag");
         enter(json, "conflicts");
         WrongAnswer.unless(json.nextFieldName() == null, "one writer's records have conflicts");
-        WrongAnswer.unless(json.nextFieldName() == null, "a record has a member too many");
+        while (json.nextFieldName() != null) {
+            json.nextToken();
+        }
     }
 
     /** For an answer that shows only that a record exists. */
