@@ -155,6 +155,8 @@ final class Trial implements AutoCloseable {
                 api(depot).get("/v1/clocks").json().required("oldest").isEmpty();
                 polls++) {
             WrongAnswer.unless(polls < 6_000, "the depot never cut its log");
+            // Only a sealed segment is cut, and only a write seals one.
+            api(depot).send("DELETE", "/v1/records/none/none", new byte[0]).json();
             Thread.sleep(50);
         }
     }
