@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,7 @@ import tideline.server.net.Sockets;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.StoreDamagedException;
 import tideline.sync.Replica;
+import tideline.sync.Role;
 import tideline.sync.State;
 import tideline.sync.host.Host;
 import tideline.sync.host.Lane;
@@ -106,6 +108,10 @@ public final class Server implements AutoCloseable {
         replica = stored.replica();
         onlyInQuarantine = stored.onlyInQuarantine();
         node = new Node(replica, loop, stored.storage());
+        if (config.replica().role() == Role.TRAIN) {
+            resources.add(HeapTrimmer.start(
+                    () -> Set.of(State.CATCHING_UP, State.RESTORING).contains(replica.state())));
+        }
         Runs runs = Runs.begin(
                 folder.runs(),
                 random.nextLong(),

@@ -37,6 +37,11 @@ final class CatchUpBench extends Benchmark {
     @Option(names = "--aftermath", description = "Waits for the compaction that the train put off, and counts its CPU.")
     private boolean aftermath;
 
+    @Option(
+            names = "--depot-cores",
+            description = "Confines the depot, which takes --rate, to so many cores; 0 for all.")
+    private int depotCores;
+
     @Mixin
     private final LinkOptions link = new LinkOptions();
 
@@ -87,6 +92,7 @@ final class CatchUpBench extends Benchmark {
         // The outage has grown by however long it took to prepare.
         long outageSeconds = (System.currentTimeMillis() - leftMillis) / 1000;
         long retentionSeconds = outageSeconds + (fullLog ? MARGIN_SECONDS : 6 * 3600);
-        return site.depot(Past.DEPOT, "--log-retention", retentionSeconds + "s");
+        String[] flags = {"--log-retention", retentionSeconds + "s"};
+        return depotCores == 0 ? site.depot(Past.DEPOT, flags) : site.depotOn(depotCores, Past.DEPOT, flags);
     }
 }
