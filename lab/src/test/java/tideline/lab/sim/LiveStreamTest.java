@@ -87,6 +87,31 @@ class LiveStreamTest extends Script {
         finish();
     }
 
+    @RepeatedTest(1)
+    void singleWritesGoSeveralToAMessageWhileTheLinkIsFull() {
+        fleet.tune(new Tuning(2, 100, 1 << 16, 1, 1, 8, 2, 45_000, 0));
+        fleet.clients().use(60, 4);
+        fleet.network().setUsualRoute(new Route(100, 1, 64));
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = addTrains(1)[0];
+        Runnable exit = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(11));
+        for (int write = 0; write < 12; write++) {
+            save(train, 1);
+        }
+        List<Block> uploaded = new ArrayList<>();
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (to == depot && message instanceof Message.Writes writes) {
+                writes.blocks().forEach(bytes -> uploaded.add(Block.parse(bytes)));
+            }
+        });
+
+        exit.run();
+
+        finish();
+        assertTrue(uploaded.size() <= 5, uploaded::toString);
+    }
+
     private Machine[] addTrains(int count) {
         Machine[] trains = IntStream.rangeClosed(1, count)
                 .mapToObj(number -> fleet.addTrain("train-" + number, "depot-1"))

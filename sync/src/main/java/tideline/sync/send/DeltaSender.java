@@ -28,8 +28,6 @@ final class DeltaSender implements Transfer, Feed.Follower {
     /** Between a live stream's reads, so that small writes share a block and an fsync. */
     private static final long REST_MILLIS = 40;
 
-    private record Batch(Read read, ClockMap ownWrites) {}
-
     private record Note(long through, long writes, ClockMap ownWrites) {}
 
     private final Source source;
@@ -45,6 +43,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
     private final Window<Note> window;
     private final long verdictEnd;
     private final Pace pace;
+    private final ReadSize readSize;
     private final PeerCoverage coverage;
     private long position;
     private long reportedThrough;
@@ -76,6 +75,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
         isLoggedByPeer = need.plan() == Plan.DELTA;
         followsFeed = context.isDepot() && peer.role() == Role.TRAIN;
         window = new Window<>(context.tuning().minWindowBytes());
+        readSize = new ReadSize(context.tuning().readBytes());
         this.verdictEnd = verdictEnd;
         announcedEnd = verdictEnd;
         position = context.log().find(need.held());
@@ -223,13 +223,17 @@ final class DeltaSender implements Transfer, Feed.Follower {
         Supplier<Read> stretch = stretchUpTo(end, held);
         boolean allowsEcho = followsFeed && source.feed().allowsEcho();
         Packer packer = new Packer(context.lineage(), peer.name(), allowsEcho, context.isDepot() && !followsFeed);
-        context.loop().offload(backlog ? Lane.BULK : Lane.LIVE, () -> pack(stretch.get(), packer, held), batch -> {
-            reading = false;
-            if (!closed) {
-                coverage.takeBack();
-                onRead(batch, end);
-            }
-        });
+        context.loop()
+                .offload(
+                        backlog ? Lane.BULK : Lane.LIVE,
+                        () -> packer.pack(stretch.get(), held, source.confirmations()),
+                        batch -> {
+                            reading = false;
+                            if (!closed) {
+                                coverage.takeBack();
+                                onRead(batch, end);
+                            }
+                        });
     }
 
     /** The feed's beats if it has this stretch, and otherwise a read of the log, for a lane to run. */
@@ -239,25 +243,17 @@ final class DeltaSender implements Transfer, Feed.Follower {
         }
         long from = position;
         long limit = followsFeed ? source.feed().nextBeat(from) : end;
-        return () -> context.log().read(from, limit, held, context.tuning().readBytes());
+        int bytes = readSize.nextBytes();
+        return () -> context.log().read(from, limit, held, bytes);
     }
 
-    private Batch pack(Read read, Packer packer, Coverage held) {
-        if (!(read instanceof Read.Found found)) {
-            return new Batch(read, ClockMap.EMPTY);
-        }
-        List<Block> blocks = packer.pack(found.blocks(), held);
-        blocks.forEach(block -> held.add(block.spans()));
-        return new Batch(
-                new Read.Found(blocks, found.next()), source.confirmations().ownPartOf(blocks));
-    }
-
-    private void onRead(Batch batch, long end) {
+    private void onRead(Packer.Batch batch, long end) {
         switch (batch.read()) {
             case Read.Found(var blocks, long next) -> {
                 position = next;
                 if (!blocks.isEmpty()) {
                     send(blocks, batch.ownWrites());
+                    readSize.noteSent(batch.wasTiny(), !peer.isWritable());
                 }
                 if (position >= end && !followsFeed) {
                     restUntilMillis = context.nowMillis() + REST_MILLIS;

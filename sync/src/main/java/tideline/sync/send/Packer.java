@@ -2,11 +2,14 @@ package tideline.sync.send;
 
 import java.util.ArrayList;
 import java.util.List;
+import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
+import tideline.log.Read;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.sync.local.Confirmations;
 
 /**
  * Chooses the form in which a stretch of log goes to one peer. Large blocks that are wholly missing go as they are,
@@ -23,7 +26,20 @@ record Packer(Lineage lineage, String peer, boolean allowsEcho, boolean betweenD
     private static final int LARGE_BYTES = 64 << 10;
     private static final int LARGE_RAW_BYTES = 1 << 20;
 
-    List<Block> pack(List<Block> blocks, Coverage held) {
+    /** @param wasTiny whether the blocks were all tiny as they were stored */
+    record Batch(Read read, ClockMap ownWrites, boolean wasTiny) {}
+
+    /** Packs what a read found, and adds it to what the peer holds. */
+    Batch pack(Read read, Coverage held, Confirmations confirmations) {
+        if (!(read instanceof Read.Found(var stored, long next))) {
+            return new Batch(read, ClockMap.EMPTY, false);
+        }
+        List<Block> blocks = pack(stored, held);
+        blocks.forEach(block -> held.add(block.spans()));
+        return new Batch(new Read.Found(blocks, next), confirmations.ownPartOf(blocks), ReadSize.areTiny(stored));
+    }
+
+    private List<Block> pack(List<Block> blocks, Coverage held) {
         List<Block> packed = new ArrayList<>();
         List<Block> run = new ArrayList<>();
         boolean runIsWhole = true;
