@@ -11,6 +11,7 @@ import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.PayloadPrefix;
 import tideline.sync.wire.Peer;
@@ -29,6 +30,10 @@ final class PayloadResumption {
     /** The last blocks to arrive, until the next confirmation. A stream that ends drops what it has not yet logged. */
     private List<byte[]> unconfirmed = List.of();
 
+    private List<PrefixHeld> offered = List.of();
+    private long verdictEnd = Long.MAX_VALUE;
+    private boolean hasCaughtUp;
+
     PayloadResumption(Context context, PayloadPrefixes prefixes, Peer peer, Codec codec) {
         this.context = context;
         this.prefixes = prefixes;
@@ -39,13 +44,19 @@ final class PayloadResumption {
     /** Must come before the first request, so that the peer knows what is here before it sends anything. */
     void onLinkUp() {
         if (peer.canTake(PrefixHeld.class)) {
-            prefixes.from(peer.name()).forEach(prefix -> peer.send(prefix.name()));
+            offered =
+                    prefixes.from(peer.name()).stream().map(PayloadPrefix::name).toList();
+            offered.forEach(peer::send);
         }
     }
 
     void onLinkDown(byte[] partialFrame) {
         if (peer.canTake(PrefixHeld.class)) {
             Optional<PayloadPrefix> partial = PayloadPrefix.in(partialFrame, name -> prefixes.take(peer.name(), name));
+            if (hasCaughtUp) {
+                // The peer had no use for these, and every later handshake would name them again.
+                offered.forEach(name -> prefixes.take(peer.name(), name));
+            }
             PayloadPrefix.of(unconfirmed).ifPresent(this::keep);
             partial.ifPresent(this::keep);
         }
@@ -74,6 +85,8 @@ final class PayloadResumption {
         if (message instanceof Writes writes && !writes.blocks().isEmpty()) {
             unconfirmed = writes.blocks();
         }
+        verdictEnd = message instanceof Ruling ruling ? ruling.logEnd() : verdictEnd;
+        hasCaughtUp |= message instanceof Writes writes && writes.through() >= verdictEnd;
         return message;
     }
 
