@@ -53,6 +53,12 @@ final class Expected {
         }
     }
 
+    /** As {@link #prepared}, for a write that is made while clients write too. */
+    void fed(Write write) {
+        prepared(write);
+        saved(new Edit(write.op(), write.merge(), write.key(), write.fields(), List.of()), write.tag());
+    }
+
     Sample sample() {
         return new Sample(
                 records.values().stream().map(ExpectedRecord::prepared).toList(), lastPrepared);

@@ -68,7 +68,7 @@ final class FleetFeed implements AutoCloseable {
     private void sendNext() {
         List<Write> writes =
                 history.next(Math.ceilDiv(site.rate(), BLOCKS_PER_SECOND)).get();
-        writes.stream().filter(write -> site.expected().samples(write.key())).forEach(site.expected()::prepared);
+        writes.stream().filter(write -> site.expected().samples(write.key())).forEach(site.expected()::fed);
         Map<Uploader, List<Write>> shares = new HashMap<>();
         for (Write write : writes) {
             Uploader link = trains.getOrDefault(lineage.writerOf(write.tag().clock()), restOfFleet);
