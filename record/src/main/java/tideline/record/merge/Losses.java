@@ -53,7 +53,9 @@ final class Losses {
     List<Replaced> toList() {
         List<Replaced> replaces = new ArrayList<>(wholeUpTo.size() + listed.size());
         wholeUpTo.values().forEach(lost -> replaces.add(new Replaced(lost, List.of(), true)));
-        listed.forEach((lost, names) -> replaces.add(new Replaced(lost, names, false)));
+        // Sorted, so that a write does not depend on the order in which its origin happened to meet the fields.
+        listed.forEach((lost, names) ->
+                replaces.add(new Replaced(lost, names.stream().sorted().toList(), false)));
         return replaces;
     }
 }
