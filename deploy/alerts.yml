@@ -120,6 +120,26 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days; see 'Rotating certificates'."
 
+      - alert: TidelineDepotLacksRevocation
+        expr: tideline_revoked_certificates{role="depot"} < scalar(max(tideline_revoked_certificates))
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} would still let a revoked replica in. Copy revoked.pem to it; see 'A stolen train'."
+
+      - alert: TidelineRevokedCertificateInUse
+        expr: increase(tideline_refused_as_revoked_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A replica with a revoked certificate is trying to link with {{ $labels.instance }}, whose log has its address."
+
+      - alert: TidelineSecurityFilesUnusable
+        expr: tideline_security_files_unusable == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} ignores its new certificates or tokens, and would not restart. Its status says why."
+
       - alert: TidelineSlowWrites
         expr: histogram_quantile(0.99, rate(tideline_write_seconds_bucket[5m])) > 0.25
         for: 10m

@@ -1,5 +1,8 @@
 package tideline.client;
 
+import java.security.cert.CertPathBuilderException;
+import org.jspecify.annotations.Nullable;
+
 /** A call that did not succeed. The two kinds differ in what a retry risks. */
 public abstract sealed class TidelineException extends RuntimeException {
 
@@ -36,8 +39,19 @@ public abstract sealed class TidelineException extends RuntimeException {
     public static final class NoAnswer extends TidelineException {
 
         NoAnswer(Endpoint endpoint, Throwable cause) {
-            super("no answer from " + endpoint + ": " + cause.getMessage());
+            super("no answer from " + endpoint + ": " + explain(endpoint, cause));
             initCause(cause);
+        }
+
+        private static @Nullable String explain(Endpoint endpoint, Throwable failure) {
+            for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+                if (cause instanceof CertPathBuilderException) {
+                    return endpoint.authority() == null
+                            ? "its certificate is not from a public authority. Give the fleet's ca.pem with --ca, or Endpoint.trusting"
+                            : "its certificate is not from an authority in " + endpoint.authority();
+                }
+            }
+            return failure.getMessage();
         }
     }
 }

@@ -27,6 +27,7 @@ import tideline.server.disk.Trees;
  * replica.properties   the folder's format version, and the name of the replica that owns it
  * lock                 empty; the operating system frees the lock when its holder dies
  * runs                 where in the log each recent start began, for the change feed
+ * revoked.pem          every revocation that it has learnt, if there are any
  * reserve              room for the next start, should the disk fill
  * log/  store/
  * salvage/             only after damage: what was set aside

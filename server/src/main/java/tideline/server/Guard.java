@@ -3,7 +3,6 @@ package tideline.server;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
@@ -15,13 +14,16 @@ import tideline.server.api.AllowedOrigins;
 import tideline.server.api.SameOriginPolicy;
 import tideline.server.api.Tokens;
 import tideline.server.certs.Credentials;
+import tideline.server.certs.RevocationStore;
 import tideline.server.net.Address;
+import tideline.sync.host.Revocations;
 
 /** Keeps strangers out: refuses a start that would leave a door open, and holds the certificates and tokens. */
 final class Guard {
     private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
     private final boolean httpTls;
+    private final RevocationStore revocations;
     private final @Nullable Watched<Credentials> credentials;
     private final @Nullable Watched<Tokens> tokens;
     private final AllowedOrigins origins;
@@ -33,8 +35,8 @@ final class Guard {
         Path tokenFile = config.security().tokens();
         String name = config.replica().name();
         httpTls = config.security().httpTls();
-        credentials =
-                tls == null ? null : watch("certificates", Credentials.files(tls), () -> new Credentials(tls, name));
+        revocations = new RevocationStore(config.data());
+        credentials = tls == null ? null : watch("certificates", Credentials.files(tls), () -> read(tls, name));
         tokens = tokenFile == null ? null : watch("tokens", List.of(tokenFile), () -> Tokens.read(tokenFile));
         origins = allowedOrigins(config.security());
         noTokens = Tokens.noneNeeded(new SameOriginPolicy(
@@ -52,6 +54,23 @@ final class Guard {
         return credentials == null ? null : credentials.get().expiry();
     }
 
+    Revocations revocations() {
+        return credentials == null ? Revocations.NONE : revocations;
+    }
+
+    int revokedCertificates() {
+        return revocations.certificateCount();
+    }
+
+    /** Null unless changed files had to be ignored, so that a revocation or a withdrawn token may not be in force. */
+    @Nullable
+    String warning() {
+        if (credentials != null && credentials.warning() instanceof String aboutCertificates) {
+            return aboutCertificates;
+        }
+        return tokens == null ? null : tokens.warning();
+    }
+
     Tokens tokens() {
         return tokens == null ? noTokens : tokens.get();
     }
@@ -66,12 +85,21 @@ final class Guard {
         }
     }
 
-    /** Picks up files that have changed. Returns whether the certificates have. */
-    boolean refresh() {
+    /** Picks up files that have changed. Only once the data folder is locked, since revocations are saved there. */
+    void refresh() {
         if (tokens != null) {
             tokens.refresh();
         }
-        return credentials != null && credentials.refresh();
+        if (credentials != null) {
+            credentials.refresh();
+            revocations.save();
+        }
+    }
+
+    private Credentials read(Path tls, String name) throws IOException, GeneralSecurityException {
+        var read = new Credentials(tls, name, revocations::isRevoked);
+        revocations.adopt(read);
+        return read;
     }
 
     private static AllowedOrigins allowedOrigins(Config.Security security) throws StartupException {
@@ -104,8 +132,7 @@ final class Guard {
         try {
             return new Watched<>(what, files, reader);
         } catch (IOException | GeneralSecurityException e) {
-            String reason = e instanceof NoSuchFileException ? "there is no " + e.getMessage() : e.getMessage();
-            throw new StartupException("cannot use the " + what + ": " + reason, e);
+            throw new StartupException("cannot use the " + what + ": " + Watched.explain(e), e);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,7 +105,9 @@ public final class Server implements AutoCloseable {
         boolean isolated = config.security().isolated();
         Network links = isolated ? new IsolatedNetwork(loop) : network;
         StoredReplica stored = resources.add(StoredReplica.open(
-                config, folder, new Host(loop, links, random, event -> LOG.info("{}", event.describe()))));
+                config,
+                folder,
+                new Host(loop, links, guard.revocations(), random, event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
         onlyInQuarantine = stored.onlyInQuarantine();
         node = new Node(replica, loop, stored.storage());
@@ -197,12 +200,12 @@ public final class Server implements AutoCloseable {
     }
 
     private void watchFiles() {
-        loop.offload(Lane.LIVE, guard::refresh, newCertificates -> {
-            if (newCertificates) {
-                network.dropRevoked();
-            }
-            loop.schedule(1_000, this::watchFiles);
-        });
+        Supplier<Boolean> review = () -> {
+            guard.refresh();
+            network.reviewCertificates();
+            return true;
+        };
+        loop.offload(Lane.LIVE, review, _ -> loop.schedule(1_000, this::watchFiles));
     }
 
     private void watchHost() {
@@ -236,9 +239,12 @@ public final class Server implements AutoCloseable {
         return new Metrics.Vitals(
                 http.connectionCount(),
                 network.refusals(),
+                network.revokedRefusals(),
                 network.warning(),
                 !folder.quarantine().isEmpty(),
-                guard.certificateExpiry());
+                guard.certificateExpiry(),
+                guard.revokedCertificates(),
+                guard.warning());
     }
 
     private interface Binder {

@@ -1,13 +1,17 @@
 package tideline.server;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +28,7 @@ final class Watched<T> implements Supplier<T> {
     private final Reader<T> reader;
     private byte[][] contents;
     private volatile T value;
+    private volatile @Nullable String warning;
 
     Watched(String what, List<Path> files, Reader<T> reader) throws IOException, GeneralSecurityException {
         this.what = what;
@@ -38,21 +43,39 @@ final class Watched<T> implements Supplier<T> {
         return value;
     }
 
-    /** Returns whether there is a new value. Files that make no sense leave the last good one in force. */
-    boolean refresh() {
+    /** Files that make no sense leave the last good value in force. */
+    void refresh() {
         byte[][] latest = contents(files);
         if (Arrays.deepEquals(latest, contents)) {
-            return false;
+            return;
         }
         contents = latest;
         try {
             value = reader.read();
+            warning = null;
             LOG.info("reloaded {}", what);
-            return true;
         } catch (IOException | GeneralSecurityException e) {
-            LOG.warn("kept the previous {}, as the new files cannot be used: {}", what, e.toString());
-            return false;
+            warning =
+                    "kept the previous %s, and would not start again with the new ones: %s".formatted(what, explain(e));
+            LOG.warn("{}", warning);
         }
+    }
+
+    /** Null unless the files, as they are now, cannot be used. */
+    @Nullable
+    String warning() {
+        return warning;
+    }
+
+    /** For the commonest two, the exception's message is a bare path. */
+    static String explain(Exception failure) {
+        return switch (failure) {
+            case NoSuchFileException missing -> "there is no " + missing.getFile();
+            case AccessDeniedException denied ->
+                "the user %s has no permission to read %s; mend that with chown or chmod"
+                        .formatted(System.getProperty("user.name"), denied.getFile());
+            default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        };
     }
 
     // Contents, not times: copying tools preserve times, and a train's clock jumps.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -21,6 +22,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,6 +149,23 @@ class SecurityTest {
     }
 
     @Test
+    void anOpenFeedEndsWithItsTokenAndOthersGoOn() throws Exception {
+        Path tokens = Files.writeString(dir.resolve("tokens"), "read the-thieves-secret\nadmin the-admins-secret\n");
+        try (var depot = new TestServer(
+                        TestServer.config(dir, "depot-1", Role.DEPOT, new Security(null, false, tokens, false)));
+                Stream<String> stolen = feed(depot, "the-thieves-secret");
+                Stream<String> honest = feed(depot, "the-admins-secret")) {
+            Files.writeString(tokens, "admin the-admins-secret\n");
+            eventually("the token is dropped", () -> statusOf(depot, "GET", "the-thieves-secret") == 401);
+            statusOf(depot, "PUT", "the-admins-secret");
+
+            assertTrue(honest.anyMatch(line -> line.contains("\"put\"")));
+            assertThrows(
+                    UncheckedIOException.class, () -> assertFalse(stolen.anyMatch(line -> line.contains("\"put\""))));
+        }
+    }
+
+    @Test
     void clientsCanBeServedByTlsAlone() throws Exception {
         var security = new Security(issue(fleet, "depot-1"), true, null, false);
         try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security));
@@ -206,6 +225,11 @@ class SecurityTest {
         eventually("it is refused", () -> refusals(depot) >= before + 2);
         assertFalse(depot.get("/v1/export").text().contains(theirs));
         assertFalse(outsider.get("/v1/export").text().contains(ours));
+    }
+
+    private static Stream<String> feed(TestServer depot, String token) throws Exception {
+        var request = HttpRequest.newBuilder(depot.uri("/v1/changes")).header("Authorization", "Bearer " + token);
+        return TestServer.HTTP.send(request.build(), BodyHandlers.ofLines()).body();
     }
 
     private static long refusals(TestServer depot) throws Exception {

@@ -39,6 +39,9 @@ final class StatusReport {
                 traffic(status.path("received")) + ", compacted " + number(status.path("received"), "compacted")));
         lines.add(line("sent", traffic(status.path("sent"))));
         lines.add(line("log", log(status.path("log"))));
+        if (number(status, "revoked_certificates") > 0) {
+            lines.add(line("certificates", Text.count(number(status, "revoked_certificates")) + " revoked"));
+        }
         lines.addAll(peers(
                 links.stream().sorted(comparingLong(link -> -number(link, "peer_missing_writes"))),
                 StatusReport::link));
@@ -63,9 +66,9 @@ final class StatusReport {
         if (status.path("depot_cut_off").asBoolean()) {
             warnings.add(line("WARNING", "the depot is itself cut off from the other depots"));
         }
-        if (status.path("network_warning").isTextual()) {
-            warnings.add(line("WARNING", text(status, "network_warning")));
-        }
+        Stream.of("security_warning", "network_warning")
+                .filter(field -> status.path(field).isTextual())
+                .forEach(field -> warnings.add(line("WARNING", text(status, field))));
         if (status.at("/scrub/store_damaged").asBoolean()) {
             warnings.add(line("WARNING", "the store is damaged, and waits for a peer that can refill it"));
         }

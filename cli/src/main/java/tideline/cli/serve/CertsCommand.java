@@ -61,6 +61,8 @@ public final class CertsCommand {
             throws IOException, GeneralSecurityException {
         Authority.open(folder.dir).revoke(names);
         System.out.println("Revoked. Copy " + folder.dir.resolve("revoked.pem")
-                + " into every replica's --tls folder, depots first. None needs a restart.");
+                + " into one depot's --tls folder, and the links carry it to the rest. Nothing needs a restart.");
+        System.out.println(
+                "If a machine was stolen, also replace every token that it held, wherever that is accepted.");
     }
 }

@@ -12,6 +12,7 @@ import tideline.sync.Replica;
 import tideline.sync.Storage;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Host;
+import tideline.sync.host.Revocations;
 
 /** One run of a replica, from its start to its death: the shipped code, wired to a simulated machine and audited. */
 final class ReplicaProcess {
@@ -43,8 +44,12 @@ final class ReplicaProcess {
     void open() {
         log = Log.open(atStart.disk(), lineage, machine.limits());
         storageAudit = new StorageAudit(fleet.ledger(), machine.settings().name(), log, store, atStart.held());
-        Host host =
-                new Host(loop, this::dial, new SplittableRandom(fleet.random().nextLong()), this::note);
+        Host host = new Host(
+                loop,
+                this::dial,
+                Revocations.NONE,
+                new SplittableRandom(fleet.random().nextLong()),
+                this::note);
         replica = Replica.open(machine.settings(), host, new Storage(atStart.disk(), lineage, log, store));
         storageAudit.check();
         fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");

@@ -55,6 +55,21 @@ class LinkTest extends Script {
     }
 
     @RepeatedTest(1)
+    void aTrainDoesNotBlameADepotThatItHasStoppedDialling() {
+        Machine preferred = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        preferred.kill();
+        fleet.runFor(ofSeconds(15));
+        preferred.start();
+        fleet.runFor(ofSeconds(15));
+
+        assertEquals(
+                "not needed while another depot is linked",
+                train.status().links().getLast().downReason());
+    }
+
+    @RepeatedTest(1)
     void aTrainKeepsUpWhenMoreIsWrittenThanFitsInABeat() {
         fleet.tune(new Tuning(1_000, 100, 500, 1, 1, 8, 2, 45_000, 0));
         Machine depot = fleet.addDepot("depot-1");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
@@ -22,6 +23,7 @@ import tideline.client.Json;
 import tideline.client.Range;
 import tideline.client.Records;
 import tideline.client.Tideline;
+import tideline.client.TidelineException;
 import tideline.lab.fleet.Ports;
 import tideline.lab.fleet.ReplicaSpec;
 
@@ -159,6 +161,14 @@ class CommandLineIT {
 
         assertTrue(listed.contains("gone"));
         assertFalse(listed.contains("\033"));
+    }
+
+    @Test
+    void aClientWithoutTheFleetsAuthorityIsToldToGiveIt() {
+        try (Tideline stranger = Tideline.connect(Endpoint.at(depot.url()))) {
+            var failure = assertThrows(TidelineException.NoAnswer.class, stranger::status);
+            assertTrue(failure.getMessage().contains("ca.pem with --ca"), failure.getMessage());
+        }
     }
 
     private static String etag(String collection, String id) {

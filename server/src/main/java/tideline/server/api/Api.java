@@ -73,11 +73,16 @@ public final class Api implements Handler {
         Target target = request.target();
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
         var call = new Call(request, target);
+        Tokens admittedBy = tokens.get();
         if (route.access() != PUBLIC) {
-            tokens.get().admit(request, route.access(), route.ticketIn(call));
+            admittedBy.admit(request, route.access(), route.ticketIn(call));
             route.requireKnownParameters(call);
         }
         Response response = answer(route, call);
+        if (route.access() == READ) {
+            response = AuthorisedStream.wrap(
+                    response, tokens, admittedBy, latest -> latest.admit(request, READ, route.ticketIn(call)));
+        }
         metrics.countAnswer(response.status());
         return response.headers().contains(STATE_HEADER) ? response : stamp(response, node.state());
     }

@@ -19,9 +19,12 @@ public final class Metrics {
     public record Vitals(
             int httpConnections,
             long refusedLinks,
+            long refusedAsRevoked,
             @Nullable String networkWarning,
             boolean hasSalvage,
-            @Nullable Instant certificateExpiry) {}
+            @Nullable Instant certificateExpiry,
+            int revokedCertificates,
+            @Nullable String securityWarning) {}
 
     private final Supplier<Vitals> vitals;
     private final Latencies latencies = new Latencies();
@@ -152,6 +155,13 @@ public final class Metrics {
         answers.forEach((code, count) -> out.sample("http_responses_total", "code", code.toString(), count.sum()));
         out.gauge("http_connections", "Clients' open connections.", now.httpConnections());
         out.counter("refused_links_total", "Links that failed before their first frame.", now.refusedLinks());
+        out.counter(
+                "refused_as_revoked_total", "Those of them that had a revoked certificate.", now.refusedAsRevoked());
+        out.gauge("revoked_certificates", "Certificates that it knows to be revoked.", now.revokedCertificates());
+        out.gauge(
+                "security_files_unusable",
+                "1 while new certificates or tokens are ignored.",
+                now.securityWarning() == null ? 0 : 1);
         out.gauge("bbr_missing", "1 if this host keeps BBR from its links.", now.networkWarning() == null ? 0 : 1);
         out.gauge("salvage", "1 while a damaged log or store is set aside.", now.hasSalvage() ? 1 : 0);
         if (now.certificateExpiry() instanceof Instant expiry) {

@@ -19,6 +19,8 @@ record Reports(Node node, Metrics metrics) {
         Response answer = JsonOutput.object(200, json -> {
             JsonOutput.writeMembers(json, status);
             json.writeStringField("network_warning", vitals.networkWarning());
+            json.writeNumberField("revoked_certificates", vitals.revokedCertificates());
+            json.writeStringField("security_warning", vitals.securityWarning());
         });
         return Api.stamp(answer, status.state());
     }

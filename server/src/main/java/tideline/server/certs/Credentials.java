@@ -15,6 +15,7 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 
@@ -23,7 +24,9 @@ public final class Credentials {
     private static final String TLS_1_3 = "TLSv1.3";
 
     private final X509Certificate certificate;
+    private final List<X509Certificate> authorities;
     private final List<X509CRL> revocations;
+    private final PeerTrust peerTrust;
     private final SslContext accepting;
     private final SslContext dialling;
     private final SslContext https;
@@ -37,9 +40,15 @@ public final class Credentials {
                 dir.resolve(Pem.REVOKED));
     }
 
-    /** Reads the folder, and refuses files that do not belong together, as in the middle of a rotation. */
+    /** Goes by the folder's own revocation lists alone. */
     public Credentials(Path dir, String name) throws IOException, GeneralSecurityException {
-        List<X509Certificate> authorities = Pem.readCertificates(dir.resolve(Pem.AUTHORITY));
+        this(dir, name, _ -> false);
+    }
+
+    /** Reads the folder, and refuses files that do not belong together, as in the middle of a rotation. */
+    public Credentials(Path dir, String name, Predicate<X509Certificate> isRevokedElsewhere)
+            throws IOException, GeneralSecurityException {
+        authorities = Pem.readCertificates(dir.resolve(Pem.AUTHORITY));
         certificate = Pem.readCertificates(dir.resolve(Pem.CERTIFICATE)).getFirst();
         revocations = Pem.readRevocations(dir.resolve(Pem.REVOKED));
         PrivateKey key =
@@ -48,17 +57,19 @@ public final class Credentials {
             throw new CertificateException("the certificate names " + nameIn(certificate) + ", not " + name);
         }
         requireMatch(key, certificate);
-        for (X509CRL list : revocations) {
-            requireSigned(list, authorities);
+        if (!revocations.stream().allMatch(list -> isSigned(list, authorities))) {
+            throw new CertificateException(Pem.REVOKED + " is not signed by an authority in " + Pem.AUTHORITY);
         }
+        peerTrust =
+                new PeerTrust(authorities, isRevokedElsewhere.or(RevocationLists.EMPTY.plus(revocations)::contains));
         accepting = build(SslContextBuilder.forServer(key, certificate)
-                .trustManager(authorities)
+                .trustManager(peerTrust)
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols(TLS_1_3));
         // A peer's address may be a proxy or a NAT, so its certificate is held against its name instead.
         dialling = build(SslContextBuilder.forClient()
                 .keyManager(key, certificate)
-                .trustManager(authorities)
+                .trustManager(peerTrust)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
         https = build(SslContextBuilder.forServer(key, certificate).protocols(TLS_1_3, "TLSv1.2"));
@@ -80,8 +91,16 @@ public final class Credentials {
         return certificate.getNotAfter().toInstant();
     }
 
-    public boolean isRevoked(X509Certificate peer) {
-        return revocations.stream().anyMatch(list -> list.isRevoked(peer));
+    public PeerTrust peerTrust() {
+        return peerTrust;
+    }
+
+    List<X509Certificate> authorities() {
+        return authorities;
+    }
+
+    List<X509CRL> revocations() {
+        return revocations;
     }
 
     /** The replica that a certificate stands for: its subject's common name. */
@@ -116,16 +135,15 @@ public final class Credentials {
         }
     }
 
-    private static void requireSigned(X509CRL list, List<X509Certificate> authorities) throws GeneralSecurityException {
-        var failure = new CertificateException(Pem.REVOKED + " is not signed by an authority in " + Pem.AUTHORITY);
+    static boolean isSigned(X509CRL list, List<X509Certificate> authorities) {
         for (X509Certificate authority : authorities) {
             try {
                 list.verify(authority.getPublicKey());
-                return;
-            } catch (GeneralSecurityException e) {
-                failure.addSuppressed(e);
+                return true;
+            } catch (GeneralSecurityException _) {
+                // Perhaps by the next.
             }
         }
-        throw failure;
+        return false;
     }
 }

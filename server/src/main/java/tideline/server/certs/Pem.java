@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -66,10 +70,28 @@ final class Pem {
         return "-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n";
     }
 
-    /** Replaces the file in one step, since a replica may be reading it. Only its owner may read it. */
-    static void write(Path file, String text) throws IOException {
+    /**
+     * Replaces the file in one step, since a replica may be reading it. Only keys are secret. The rest can be read by
+     * all, so that a copy made by root still serves a replica that runs as another user.
+     */
+    static void write(Path file, String text, OpenOption... options) throws IOException {
         Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".draft", "");
-        Files.writeString(draft, text, US_ASCII);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.writeString(draft, text, US_ASCII, options);
+            if (!file.endsWith(KEY) && !file.endsWith(AUTHORITY_KEY)) {
+                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-r--r--"));
+            }
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    /** As {@link #write}, and it survives a power cut. */
+    static void writeDurably(Path file, String text) throws IOException {
+        write(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent())) {
+            folder.force(true);
+        }
     }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tideline.server.certs.Credentials;
@@ -38,10 +37,14 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
         void refused(String reason);
     }
 
+    interface CertificateCheck {
+        void requireStillGood(X509Certificate certificate) throws CertificateException;
+    }
+
     private final Channel channel;
     private final Executor loop;
     private final SocketConnection connection;
-    private final Predicate<X509Certificate> isRevoked;
+    private final CertificateCheck certificateCheck;
     private final Observer observer;
     private final Frames decoder;
     private List<byte[]> frames = new ArrayList<>();
@@ -49,20 +52,20 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
     private int unseenReads;
     private boolean admitted;
     private boolean spoken;
-    private @Nullable X509Certificate certificate;
+    private volatile @Nullable X509Certificate certificate;
     private @Nullable String failure;
 
     Receiver(
             Channel channel,
             Executor loop,
             SocketConnection connection,
-            Predicate<X509Certificate> isRevoked,
+            CertificateCheck certificateCheck,
             Observer observer) {
         this.channel = channel;
         this.loop = loop;
         this.connection = connection;
         this.decoder = connection.decoder();
-        this.isRevoked = isRevoked;
+        this.certificateCheck = certificateCheck;
         this.observer = observer;
     }
 
@@ -105,24 +108,30 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
     public void userEventTriggered(ChannelHandlerContext context, Object event)
             throws SSLPeerUnverifiedException, CertificateException {
         if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
-            fail("the TLS handshake failed: " + describe(handshake.cause()));
+            if (failure == null && channel.isActive() && !connection.isClosed()) {
+                channel.pipeline().addFirst(new LingeringClose());
+            }
+            String reason = describe(handshake.cause());
+            fail(TlsFailures.explain(handshake.cause()) == null ? "the TLS handshake failed: " + reason : reason);
         } else if (event instanceof SslHandshakeCompletionEvent) {
             var session = channel.pipeline().get(SslHandler.class).engine().getSession();
-            certificate = (X509Certificate) session.getPeerCertificates()[0];
-            String name = Credentials.nameIn(certificate);
-            if (!failIfRevoked()) {
-                admit(name);
-            }
+            var theirs = (X509Certificate) session.getPeerCertificates()[0];
+            // Again, because a resumed session skips the handshake's own check.
+            certificateCheck.requireStillGood(theirs);
+            certificate = theirs;
+            admit(Credentials.nameIn(theirs));
         }
     }
 
-    /** Returns whether the link was ended. */
-    boolean failIfRevoked() {
-        if (certificate == null || !isRevoked.test(certificate)) {
-            return false;
+    /** Ends the link if the peer's certificate is no longer good. The next handshake tells it why. From any thread. */
+    void reviewCertificate() {
+        try {
+            if (certificate instanceof X509Certificate admittedWith) {
+                certificateCheck.requireStillGood(admittedWith);
+            }
+        } catch (CertificateException e) {
+            channel.eventLoop().execute(() -> fail(describe(e)));
         }
-        fail("the certificate of " + certificate.getSubjectX500Principal() + " is revoked");
-        return true;
     }
 
     @Override
@@ -145,7 +154,9 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         report();
-        String reason = Objects.requireNonNullElse(failure, "closed by the peer");
+        boolean mayLackTls = !spoken && certificate == null;
+        String reason = Objects.requireNonNullElse(
+                failure, mayLackTls ? "closed by the peer without a word: does it use --tls?" : "closed by the peer");
         loop.execute(() -> connection.lost(reason));
     }
 
@@ -196,8 +207,8 @@ final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Cut short, since Netty quotes in full what a stranger sent. */
     static String describe(Throwable failure) {
-        String text = Objects.requireNonNullElse(
-                        failure.getMessage(), failure.getClass().getSimpleName())
+        String message = TlsFailures.explain(failure) instanceof String plainer ? plainer : failure.getMessage();
+        String text = Objects.requireNonNullElse(message, failure.getClass().getSimpleName())
                 // Netty starts with the name and the code of the system call, which tell an operator nothing.
                 .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
         return text.substring(0, Math.min(text.length(), 200));

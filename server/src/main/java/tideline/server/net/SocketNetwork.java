@@ -5,9 +5,11 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.server.certs.Credentials;
+import tideline.server.certs.PeerTrust;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Network;
 
@@ -41,6 +44,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final Map<Channel, Receiver> links = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private long refusals;
+    private long revokedRefusals;
     private long lastComplaintNanos = System.nanoTime() - COMPLAINT_INTERVAL_NANOS;
 
     public SocketNetwork(Executor loop, @Nullable Supplier<Credentials> credentials, boolean loopbackOnly) {
@@ -74,9 +78,9 @@ public final class SocketNetwork implements Network, AutoCloseable {
         return connection;
     }
 
-    /** Ends the links of peers that have been revoked since they were let in. */
-    public void dropRevoked() {
-        links.forEach((channel, receiver) -> channel.eventLoop().execute(receiver::failIfRevoked));
+    /** Ends the links of peers whose certificates have been revoked, or have expired, since they were let in. */
+    public void reviewCertificates() {
+        links.values().forEach(Receiver::reviewCertificate);
     }
 
     /** Looks at what the host allows. Links that are open get BBR as soon as it does. May block. */
@@ -94,6 +98,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
     /** How many links have failed before their first frame. */
     public synchronized long refusals() {
         return refusals;
+    }
+
+    /** How many of those had a revoked certificate, which may mean that a stolen key is in use. */
+    public synchronized long revokedRefusals() {
+        return revokedRefusals;
     }
 
     @Override
@@ -120,7 +129,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
         if (credentials != null) {
             channel.pipeline().addLast(side.apply(credentials.get()).newHandler(channel.alloc()));
         }
-        var receiver = new Receiver(channel, loop, connection, this::isRevoked, new Receiver.Observer() {
+        var receiver = new Receiver(channel, loop, connection, this::requireStillGood, new Receiver.Observer() {
             @Override
             public void admitted() {
                 loop.execute(onAdmitted);
@@ -144,8 +153,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
         });
     }
 
-    private boolean isRevoked(X509Certificate certificate) {
-        return credentials != null && credentials.get().isRevoked(certificate);
+    private void requireStillGood(X509Certificate certificate) throws CertificateException {
+        Objects.requireNonNull(credentials).get().peerTrust().requireStillGood(certificate);
     }
 
     private synchronized void meetStranger(Channel channel) {
@@ -162,6 +171,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     /** Now and then only, or a stranger could fill the disk with our log. */
     private synchronized void complain(Channel channel, String reason) {
         refusals++;
+        revokedRefusals += reason.endsWith(PeerTrust.IS_REVOKED) ? 1 : 0;
         if (System.nanoTime() - lastComplaintNanos >= COMPLAINT_INTERVAL_NANOS) {
             lastComplaintNanos = System.nanoTime();
             LOG.warn("no link with {}: {} ({} such so far)", channel.remoteAddress(), reason, refusals);

@@ -74,6 +74,7 @@ function warnings(status) {
     status.scrub.store_damaged && "The store is damaged, and waits for a peer that can refill it.",
     status.scrub.last_divergence && `Some records were found to differ between here and ${status.scrub.last_divergence.peer}.`,
     status.depot_cut_off && "The depot is itself cut off from the other depots.",
+    status.security_warning && `It has ${status.security_warning}.`,
     status.network_warning && `Its ${status.network_warning}.`,
     status.stamps_ahead_millis > CLOCK_TOLERANCE_MILLIS &&
       `Some replica's clock is ${duration(status.stamps_ahead_millis / 1000)} ahead of this one's.`,

@@ -10,4 +10,5 @@ import tideline.sync.Event;
  * @param random must differ at every start, even of a cloned machine: clock ids come from it
  * @param events called on the loop
  */
-public record Host(Loop loop, Network network, RandomGenerator random, Consumer<Event> events) {}
+public record Host(
+        Loop loop, Network network, Revocations revocations, RandomGenerator random, Consumer<Event> events) {}

@@ -71,7 +71,7 @@ final class Dialler {
     List<Status.Link> describeUnlinked() {
         return routes.stream()
                 .filter(route -> !isSelf(route) && (route.name == null || !links.isUp(route.name)))
-                .map(route -> Status.Link.down(route.name == null ? route.address : route.name, route.lastFailure))
+                .map(route -> Status.Link.down(route.name == null ? route.address : route.name, whyDown(route)))
                 .toList();
     }
 
@@ -164,6 +164,13 @@ final class Dialler {
         Hello answer = greeted(route) instanceof Link link ? link.hello() : null;
         return links.anyChosen(
                 hello -> hello.name().equals(route.name) && (answer == null || answer.instance() == hello.instance()));
+    }
+
+    /** A train that has a link dials no other depot, so how its last attempt ended says nothing about that depot now. */
+    private @Nullable String whyDown(Route route) {
+        return !context.isDepot() && isSatisfied(route)
+                ? "not needed while another depot is linked"
+                : route.lastFailure;
     }
 
     private boolean isSelf(Route route) {

@@ -22,6 +22,7 @@ import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.Revoked;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.ToRequester;
@@ -36,6 +37,7 @@ final class Session implements Inbound.Link {
     private final Links links;
     private final Link link;
     private final PayloadResumption resumption;
+    private final RevocationExchange revocations;
     private final Announcements heard;
     private final Inbound inbound;
     private final Outbound outbound;
@@ -60,6 +62,7 @@ final class Session implements Inbound.Link {
         this.links = links;
         this.link = link;
         this.resumption = resumption;
+        revocations = new RevocationExchange(context, link);
         heard = new Announcements(context, link.role(), received);
         inbound = new Inbound(parts.sink(), link, this);
         outbound = new Outbound(parts.source(), link, common);
@@ -126,6 +129,7 @@ final class Session implements Inbound.Link {
                 link.join(membership);
                 context.changed();
             }
+            case Revoked revoked -> revocations.on(revoked);
             case PrefixHeld held -> resumption.on(held);
             case Continuation continuation -> resumption.complete(continuation).ifPresent(this::on);
             case Hello _, Common _, Refusal _ -> throw new MalformedException("a second handshake");
@@ -140,6 +144,7 @@ final class Session implements Inbound.Link {
     }
 
     void pump() {
+        revocations.pump();
         inbound.pump(isStreaming());
         outbound.pump();
         if (dismissal != null && dismissal.isDue(parts.logged())) {

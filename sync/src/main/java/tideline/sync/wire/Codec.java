@@ -36,6 +36,7 @@ import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
+import tideline.sync.wire.Message.Revoked;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.Stance;
@@ -168,6 +169,7 @@ public final class Codec {
                 m.prefix().writeTo(out.oneByte('k')).sized(m.header());
                 payload = m.rest();
             }
+            case Revoked m -> m.writeTo(out.oneByte('l'));
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case End m -> out.oneByte('E').varLong(m.stream());
@@ -206,6 +208,7 @@ public final class Codec {
             case 'e' -> new Estimate(count(in), new SnapshotCost(count(in), count(in)));
             case 'j' -> PrefixHeld.readFrom(in);
             case 'k' -> Continuation.readFrom(in);
+            case 'l' -> Revoked.readFrom(in);
             case '.' -> new SnapshotSent(count(in));
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'E' -> new End(count(in));

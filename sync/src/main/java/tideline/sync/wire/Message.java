@@ -6,6 +6,7 @@ import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.Key;
@@ -111,6 +112,24 @@ public sealed interface Message {
     record Continuation(PrefixHeld prefix, byte[] header, List<byte[]> rest) implements Message {
         static Continuation readFrom(ByteReader in) {
             return new Continuation(PrefixHeld.readFrom(in), in.sized(), List.of(in.raw(in.remaining())));
+        }
+    }
+
+    /**
+     * The certificates that the sender knows to be revoked.
+     *
+     * @param lists signed by the authority; empty if only the digest is being announced
+     */
+    @Since(3)
+    record Revoked(long digest, List<byte[]> lists) implements Message {
+        void writeTo(ByteWriter out) {
+            out.fixedLong(digest).list(lists, (list, _) -> out.sized(list));
+        }
+
+        static Revoked readFrom(ByteReader in) {
+            var revoked = new Revoked(in.fixedLong(), in.list(ByteReader::sized));
+            MalformedException.unless(revoked.lists.size() <= 1_000, "too many revocation lists");
+            return revoked;
         }
     }
 

@@ -33,7 +33,10 @@ class CodecFuzzTest {
                         new Message.CompareRange(new KeyInterval(null, new Key("notes", "é")), map),
                         new Message.RangeDigest(new Key("notes", "a"), -1, List.of(7L, 8L)),
                         new Message.RangeDiffers()),
-                link(new Message.Heartbeat(5, 4, 1_000, 9, 0, stance), new Message.Refusal("another fleet")),
+                link(
+                        new Message.Heartbeat(5, 4, 1_000, 9, 0, stance),
+                        new Message.Revoked(7, List.of(new byte[] {1})),
+                        new Message.Refusal("another fleet")),
                 link(
                         new Message.AncestryWanted(1, map.heads()),
                         new Message.Ancestry(1, List.of(new Clock(3, "train-17", map.heads())), true)),

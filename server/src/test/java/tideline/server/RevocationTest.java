@@ -1,0 +1,136 @@
+package tideline.server;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.server.TestServer.eventually;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.server.Config.Security;
+import tideline.server.certs.Authority;
+import tideline.sync.Role;
+
+/** Each replica has a certificate folder of its own here, which the authority does not update. */
+class RevocationTest {
+    private static final Duration DAY = Duration.ofDays(1);
+    private static final String CONFIRMED = "/v1/records/c/1?wait_for=peer&timeout=60s";
+
+    @TempDir
+    Path dir;
+
+    private Authority authority;
+
+    @BeforeEach
+    void makeAuthority() throws Exception {
+        authority = Authority.create(dir.resolve("authority"), "fleet");
+    }
+
+    @Test
+    void aRevocationAtOneDepotReachesTheRestAndOutlastsARestartWithTheOlderList() throws Exception {
+        Path secondsFolder = issue("depot-2", DAY);
+        Path stolenFolder = issue("stolen", DAY);
+        Path firstsFolder = issue("depot-1", DAY);
+        try (var first = start("depot-1", Role.DEPOT, firstsFolder);
+                var second = start("depot-2", Role.DEPOT, secondsFolder, first.listenAddress());
+                var honest = start("honest", Role.TRAIN, issue("honest", DAY), second.listenAddress());
+                var stolen = start("stolen", Role.TRAIN, stolenFolder, second.listenAddress())) {
+            stolen.put(CONFIRMED, "{}").expect(200);
+
+            authority.revoke(List.of("stolen"));
+            Files.copy(dir.resolve("authority/revoked.pem"), firstsFolder.resolve("revoked.pem"), REPLACE_EXISTING);
+
+            awaitDownReason(stolen, "revoked");
+            eventually(
+                    "a train learns it",
+                    () -> status(honest).get("revoked_certificates").asInt() == 1);
+            assertFalse(second.get("/metrics").text().contains("\ntideline_refused_as_revoked_total 0"));
+        }
+        try (var alone = start("depot-2", Role.DEPOT, secondsFolder);
+                var stolen = start("stolen", Role.TRAIN, stolenFolder, alone.listenAddress())) {
+            awaitDownReason(stolen, "revoked");
+        }
+    }
+
+    @Test
+    void aTrainCarriesARevocationToADepotThatIsCutOffFromTheOthers() throws Exception {
+        Path depotsFolder = issue("depot-1", DAY);
+        issue("stolen", DAY);
+        authority.revoke(List.of("stolen"));
+        try (var depot = start("depot-1", Role.DEPOT, depotsFolder);
+                var _ = start("honest", Role.TRAIN, issue("honest", DAY), depot.listenAddress())) {
+            eventually(
+                    "it learns", () -> status(depot).get("revoked_certificates").asInt() == 1);
+        }
+    }
+
+    @Test
+    void aLinkEndsWhenItsCertificateExpires() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT, issue("depot-1", DAY));
+                var train =
+                        start("train-1", Role.TRAIN, issue("train-1", Duration.ofSeconds(3)), depot.listenAddress())) {
+            awaitDownReason(train, "expired");
+        }
+    }
+
+    @Test
+    void aTrainFromAnotherAuthorityIsToldSo() throws Exception {
+        Path depotsFolder = issue("depot-1", DAY);
+        authority = Authority.create(dir.resolve("other"), "other");
+        Path trustsOwn = issue("train-1", DAY);
+        Path trustsBoth = issue("train-2", DAY);
+        Files.writeString(
+                trustsBoth.resolve("ca.pem"),
+                Files.readString(trustsBoth.resolve("ca.pem")) + Files.readString(depotsFolder.resolve("ca.pem")));
+        try (var depot = start("depot-1", Role.DEPOT, depotsFolder);
+                var refusing = start("train-1", Role.TRAIN, trustsOwn, depot.listenAddress());
+                var refused = start("train-2", Role.TRAIN, trustsBoth, depot.listenAddress());
+                var plain = TestServer.train(dir, "train-3", depot.listenAddress())) {
+            awaitDownReason(refusing, "CN=depot-1 is not from an authority in ca.pem");
+            awaitDownReason(refused, "is the authority in its ca.pem?");
+            awaitDownReason(plain, "--tls");
+        }
+    }
+
+    @Test
+    void aListThatCannotBeUsedShowsInTheStatusUntilItIsMended() throws Exception {
+        Path list = issue("depot-1", DAY).resolve("revoked.pem");
+        String good = Files.readString(list);
+        try (var depot = start("depot-1", Role.DEPOT, list.getParent())) {
+            Files.delete(list);
+            eventually(
+                    "it warns",
+                    () -> status(depot).get("security_warning").asText().contains("there is no " + list));
+            assertTrue(depot.get("/metrics").text().contains("\ntideline_security_files_unusable 1"));
+
+            Files.writeString(list, good);
+            eventually("it stops", () -> status(depot).get("security_warning").isNull());
+            assertEquals(0, status(depot).get("revoked_certificates").asInt());
+        }
+    }
+
+    private Path issue(String name, Duration validity) throws Exception {
+        return Files.move(authority.issue(name, List.of(), validity), dir.resolve(name + "-tls"));
+    }
+
+    private TestServer start(String name, Role role, Path tls, String... peers) throws Exception {
+        return new TestServer(TestServer.config(dir, name, role, new Security(tls, false, null, false), peers));
+    }
+
+    private static void awaitDownReason(TestServer train, String words) throws Exception {
+        eventually(
+                "it is told: " + words,
+                () -> status(train).at("/links/0/down_reason").asText().contains(words));
+    }
+
+    private static JsonNode status(TestServer replica) throws Exception {
+        return replica.get("/v1/status").json();
+    }
+}

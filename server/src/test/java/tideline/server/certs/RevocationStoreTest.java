@@ -1,0 +1,109 @@
+package tideline.server.certs;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RevocationStoreTest {
+    @TempDir
+    Path dir;
+
+    private Path authorityFolder;
+    private Authority authority;
+    private Credentials beforeAnyRevocation;
+    private RevocationStore store;
+    private X509Certificate first;
+    private X509Certificate second;
+
+    @BeforeEach
+    void issue() throws Exception {
+        authorityFolder = dir.resolve("authority");
+        authority = Authority.create(authorityFolder, "fleet");
+        first = certificateOf(authority, "first");
+        second = certificateOf(authority, "second");
+        beforeAnyRevocation = new Credentials(authority.issue("depot", List.of(), Duration.ofDays(1)), "depot");
+        store = reopen();
+    }
+
+    @Test
+    void anOlderListChangesNothingWhereverItComesFrom() throws Exception {
+        List<byte[]> older = revoke(authority, authorityFolder, "first");
+        assertTrue(store.merge("peer", older));
+        assertTrue(store.merge("peer", revoke(authority, authorityFolder, "second")));
+
+        assertFalse(store.merge("peer", older));
+        store.adopt(beforeAnyRevocation);
+
+        assertTrue(store.isRevoked(second));
+        assertEquals(1, store.lists().size());
+        assertEquals(store.digest(), reopen().digest());
+    }
+
+    @Test
+    void aNewerListFromARestoredAuthorityDoesNotUndoWhatItHadMissed() throws Exception {
+        String backup = Files.readString(authorityFolder.resolve(Pem.REVOKED));
+        store.merge("peer", revoke(authority, authorityFolder, "first"));
+        Files.writeString(authorityFolder.resolve(Pem.REVOKED), backup);
+        store.merge("peer", revoke(authority, authorityFolder, "second"));
+
+        assertTrue(reopen().isRevoked(first));
+        assertTrue(reopen().isRevoked(second));
+    }
+
+    @Test
+    void aListThatTheAuthorityDidNotSignIsIgnored() throws Exception {
+        Path forgersFolder = dir.resolve("forgers");
+        Authority forgers = Authority.create(forgersFolder, "fleet");
+        Files.writeString(
+                forgersFolder.resolve("issued.txt"), first.getSerialNumber().toString(16) + " first\n");
+        byte[] forged = revoke(forgers, forgersFolder, "first").getFirst();
+
+        assertFalse(store.merge("peer", List.of(forged, new byte[] {0x30, 1, 0}, new byte[0])));
+        assertFalse(store.isRevoked(first));
+
+        Files.copy(forgersFolder.resolve(Pem.REVOKED), dir.resolve(Pem.REVOKED));
+        assertFalse(reopen().isRevoked(first));
+    }
+
+    @Test
+    void onlyKeysAreKeptFromOtherUsers() throws Exception {
+        authority.revoke(List.of("first"));
+
+        for (String file : List.of("revoked.pem", "ca.pem", "depot/revoked.pem", "depot/cert.pem")) {
+            assertEquals("rw-r--r--", modeOf(file), file);
+        }
+        assertEquals("rw-------", modeOf("ca.key"));
+        assertEquals("rw-------", modeOf("depot/key.pem"));
+    }
+
+    private RevocationStore reopen() {
+        var opened = new RevocationStore(dir);
+        opened.adopt(beforeAnyRevocation);
+        return opened;
+    }
+
+    private String modeOf(String file) throws Exception {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(authorityFolder.resolve(file)));
+    }
+
+    private static X509Certificate certificateOf(Authority issuer, String name) throws Exception {
+        Path folder = issuer.issue(name, List.of(), Duration.ofDays(1));
+        return Pem.readCertificates(folder.resolve(Pem.CERTIFICATE)).getFirst();
+    }
+
+    private static List<byte[]> revoke(Authority issuer, Path folder, String name) throws Exception {
+        issuer.revoke(List.of(name));
+        return List.of(
+                Pem.readRevocations(folder.resolve(Pem.REVOKED)).getFirst().getEncoded());
+    }
+}

@@ -1,0 +1,35 @@
+package tideline.sync.host;
+
+import java.util.List;
+
+/**
+ * The signed lists of revoked certificates that a replica knows. To the links they are opaque, and merely passed on.
+ * What is revoked only ever grows, so lists may arrive in any order and any number of times. Thread-safe.
+ */
+public interface Revocations {
+    /** For a replica without certificates. */
+    Revocations NONE = new Revocations() {
+        @Override
+        public long digest() {
+            return 0;
+        }
+
+        @Override
+        public List<byte[]> lists() {
+            return List.of();
+        }
+
+        @Override
+        public boolean merge(String peer, List<byte[]> lists) {
+            return false;
+        }
+    };
+
+    /** Equal on replicas that revoke the same certificates, and 0 if there are none. Read it before the lists. */
+    long digest();
+
+    List<byte[]> lists();
+
+    /** Adds those that the fleet's authority has signed, and ignores the rest. Returns whether more is now revoked. Blocks. */
+    boolean merge(String peer, List<byte[]> lists);
+}

@@ -1,0 +1,82 @@
+package tideline.sync.link;
+
+import java.util.List;
+import tideline.sync.host.Lane;
+import tideline.sync.host.Revocations;
+import tideline.sync.local.Context;
+import tideline.sync.wire.Message.Revoked;
+import tideline.sync.wire.Peer;
+
+/**
+ * Brings the two ends of a link to the same revoked certificates. Each names what it knows by a digest, and sends the
+ * lists themselves only to a peer whose digest differs. So a new list floods the fleet once, and a redial costs a few
+ * bytes. Every link takes part, whether or not it carries writes.
+ */
+final class RevocationExchange {
+    /** A peer may have ignored a list whose authority it had not yet been given. */
+    private static final long REMINDER_MILLIS = 60_000;
+
+    private final Context context;
+    private final Revocations revocations;
+    private final Peer peer;
+    private long announcedDigest;
+    private long peerDigest;
+    private long nextReminderMillis = Long.MIN_VALUE;
+
+    /** The peer's latest, while they wait for an earlier merge. They include all that it sent before. */
+    private List<byte[]> unmerged = List.of();
+
+    private boolean merging;
+
+    RevocationExchange(Context context, Peer peer) {
+        this.context = context;
+        this.revocations = context.host().revocations();
+        this.peer = peer;
+        announcedDigest = revocations.digest();
+    }
+
+    /** Sends the digest on a new link and now and then, and the lists when they have changed. */
+    void pump() {
+        long digest = revocations.digest();
+        boolean changed = digest != announcedDigest;
+        if (changed || context.nowMillis() >= nextReminderMillis) {
+            announce(digest, changed && digest != peerDigest ? revocations.lists() : List.of());
+        }
+    }
+
+    void on(Revoked revoked) {
+        peerDigest = revoked.digest();
+        long digest = revocations.digest();
+        if (digest != peerDigest && !revoked.lists().isEmpty()) {
+            unmerged = revoked.lists();
+            mergeNext();
+        } else if (digest != peerDigest && digest != 0) {
+            announce(digest, revocations.lists());
+        }
+    }
+
+    private void announce(long digest, List<byte[]> lists) {
+        announcedDigest = digest;
+        nextReminderMillis = context.nowMillis() + REMINDER_MILLIS;
+        if (peer.canTake(Revoked.class)) {
+            peer.send(new Revoked(digest, lists));
+        }
+    }
+
+    private void mergeNext() {
+        List<byte[]> lists = unmerged;
+        if (merging || lists.isEmpty()) {
+            return;
+        }
+        merging = true;
+        unmerged = List.of();
+        String from = peer.name();
+        context.loop().offload(Lane.LIVE, () -> revocations.merge(from, lists), grew -> {
+            merging = false;
+            mergeNext();
+            if (grew) {
+                context.changed();
+            }
+        });
+    }
+}
