@@ -46,6 +46,7 @@ final class Socket implements Connection {
     private Packet.@Nullable Frame arriving;
     private int arrivedBytes;
     private byte[] lastWrites = {};
+    private byte[] writesBeforeLast = {};
 
     /** The dialling end. */
     Socket(VirtualNetwork network, Machine from, Machine to, Listener listener) {
@@ -102,6 +103,8 @@ final class Socket implements Connection {
 
     @Override
     public byte[] partialFrame() {
+        // The last may have ended the link unread, and the replica then keeps the one before.
+        network.cutFrames().note(writesBeforeLast, 0);
         network.cutFrames().note(lastWrites, 0);
         if (arriving == null || arrivedBytes <= LENGTH_PREFIX_BYTES) {
             return new byte[0];
@@ -259,6 +262,7 @@ final class Socket implements Connection {
                 network.delivered(remote, machine, completed.overheard().message());
                 if (completed.overheard().message() instanceof Message.Writes writes
                         && !writes.blocks().isEmpty()) {
+                    writesBeforeLast = lastWrites;
                     lastWrites = completed.whole();
                 }
                 listener.onFrame(completed.bytes());
