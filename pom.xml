@@ -15,6 +15,7 @@
     <module>record</module>
     <module>log</module>
     <module>store</module>
+    <module>query</module>
     <module>sync</module>
     <module>server</module>
     <module>client</module>

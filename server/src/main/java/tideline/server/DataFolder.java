@@ -30,6 +30,7 @@ import tideline.server.disk.Trees;
  * revoked.pem          every revocation that it has learnt, if there are any
  * reserve              room for the next start, should the disk fill
  * log/  store/
+ * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
  * salvage/             only after damage: what was set aside
  * </pre>
  */
@@ -112,6 +113,10 @@ public final class DataFolder implements Closeable {
 
     Reserve reserve() {
         return new Reserve(path);
+    }
+
+    Path indexes() {
+        return path.resolve("indexes");
     }
 
     Path runs() {

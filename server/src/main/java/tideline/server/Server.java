@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import tideline.clock.ClockMap;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
+import tideline.query.index.QueryEngine;
 import tideline.record.DiskFullException;
 import tideline.server.api.Api;
 import tideline.server.api.CrossOrigin;
@@ -37,6 +38,7 @@ import tideline.store.StoreDamagedException;
 import tideline.sync.Replica;
 import tideline.sync.Role;
 import tideline.sync.State;
+import tideline.sync.Storage;
 import tideline.sync.host.Host;
 import tideline.sync.host.Lane;
 import tideline.sync.host.Network;
@@ -120,7 +122,10 @@ public final class Server implements AutoCloseable {
                 random.nextLong(),
                 stored.storage().log().extent().end());
         folder.reserve().refill();
-        var api = new Api(node, runs, guard::tokens, new Metrics(this::vitals), newSpoolSpace());
+        Storage storage = stored.storage();
+        QueryEngine queries = resources.add(new QueryEngine(
+                folder.indexes(), storage.store(), storage.log(), storage.lineage(), this::isCatchingUp));
+        var api = new Api(node, queries, runs, guard::tokens, new Metrics(this::vitals), newSpoolSpace());
         http = new HttpService(
                 new CrossOrigin(api, guard.origins()),
                 MAX_CLIENT_CONNECTIONS,
@@ -177,6 +182,10 @@ public final class Server implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private boolean isCatchingUp() {
+        return replica.state() == State.CATCHING_UP || replica.state() == State.RESTORING;
     }
 
     private SpoolSpace newSpoolSpace() {

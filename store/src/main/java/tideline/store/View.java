@@ -11,6 +11,9 @@ public interface View extends AutoCloseable {
     /** Exactly the writes that this view shows. */
     ClockMap applied();
 
+    /** Of all those writes, including any that left no value behind. */
+    long highestStamp();
+
     /** A record's entries, which tell whether it is large before any work is spent on merging them. */
     StoredRecord find(Key key);
 
@@ -28,6 +31,11 @@ public interface View extends AutoCloseable {
 
     /** Every record after a key (exclusive; null to start at the first), in order of collection and id. */
     RecordCursor all(@Nullable Key after);
+
+    /** As {@link #all}, within one collection unless that is null. */
+    default RecordCursor after(@Nullable String collection, @Nullable Key after) {
+        return collection == null ? all(after) : scan(collection, "", after == null ? "" : after.id());
+    }
 
     /** Closes its cursors too. */
     @Override

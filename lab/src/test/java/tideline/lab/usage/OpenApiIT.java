@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -130,14 +132,35 @@ class OpenApiIT {
     }
 
     private static String pathTo(Operation operation, String id) {
-        return operation.path().replace("{collection}", "defects").replace("{id}", id);
+        return operation
+                .path()
+                .replace("{collection}", "defects")
+                .replace("{id}", id)
+                .replace("{name}", "by-line");
+    }
+
+    /** Adds the example of each parameter that must be given. */
+    private static URI withExamples(Operation operation, String url) {
+        var whole = new StringBuilder(url);
+        for (JsonNode parameter : operation.description().path("parameters")) {
+            if (parameter.has("example")) {
+                whole.append(whole.indexOf("?") < 0 ? '?' : '&')
+                        .append(parameter.path("name").asText());
+                whole.append('=')
+                        .append(URLEncoder.encode(parameter.path("example").asText(), UTF_8));
+            }
+        }
+        return URI.create(whole.toString());
     }
 
     /** Checks the status, the state header and each JSON value of the answer, and returns those values. */
     private static List<String> call(int status, Operation operation, String url, Map<String, String> headers)
             throws Exception {
-        var body = operation.description().has("requestBody") ? BodyPublishers.ofString(BODY) : BodyPublishers.noBody();
-        var request = HttpRequest.newBuilder(URI.create(url))
+        JsonNode example = operation.description().at("/requestBody/content/application~1json/example");
+        var body = operation.description().has("requestBody")
+                ? BodyPublishers.ofString(example.isObject() ? example.toString() : BODY)
+                : BodyPublishers.noBody();
+        var request = HttpRequest.newBuilder(withExamples(operation, url))
                 .method(operation.method().toUpperCase(Locale.ROOT), body);
         headers.forEach(request::header);
         var answer = HTTP.send(request.build(), BodyHandlers.ofInputStream());

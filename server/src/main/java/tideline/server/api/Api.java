@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import tideline.query.BadQueryException;
+import tideline.query.index.QueryEngine;
 import tideline.record.DiskFullException;
 import tideline.record.Op;
 import tideline.server.http.Handler;
@@ -35,13 +37,16 @@ public final class Api implements Handler {
     private final Reads reads;
     private final List<Route> routes;
 
-    public Api(Node node, Runs runs, Supplier<Tokens> tokens, Metrics metrics, SpoolSpace spools) {
+    public Api(Node node, QueryEngine engine, Runs runs, Supplier<Tokens> tokens, Metrics metrics, SpoolSpace spools) {
         this.node = node;
         this.tokens = tokens;
         this.metrics = metrics;
         Store store = node.storage().store();
-        this.reads = new Reads(node, new ReadScheduler(store::view, store::lastingView, spools));
+        var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
+        this.reads = new Reads(node, scheduler);
+        var queries = new Queries(node, reads, engine, scheduler);
         var writes = new Writes(node, metrics.latencies());
+        var indexes = new IndexDefinitions(engine, writes);
         var changes = new Changes(node, runs, spools);
         var backups = new Backups(node);
         var reports = new Reports(node, metrics);
@@ -53,7 +58,12 @@ public final class Api implements Handler {
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WAIT, READ, reads::scan),
                 Route.of("GET /v1/export?" + WAIT, READ, reads::export),
-                Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, reads::conflicts),
+                Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, queries::conflicts),
+                Route.of("POST /v1/query?" + WAIT, READ, queries::query),
+                Route.of("GET /v1/query/live?q&ticket&" + WAIT, READ, afterWaiting(queries::live)),
+                Route.of("GET /v1/indexes?" + WAIT, READ, afterWaiting(_ -> indexes.list())),
+                Route.of("PUT /v1/indexes/*/*?" + WAIT, WRITE, indexes::put),
+                Route.of("DELETE /v1/indexes/*/*?" + WAIT, WRITE, indexes::delete),
                 Route.of("GET /v1/collections?" + WAIT, READ, reads::collections),
                 Route.of("GET /v1/digest?" + WAIT, READ, reads::digest),
                 Route.of("GET /v1/changes?collection&from&ticket&" + WAIT, READ, afterWaiting(changes::follow)),
@@ -119,6 +129,8 @@ public final class Api implements Handler {
             });
         } catch (StoreDamagedException | DiskFullException failure) {
             throw diskProblem(failure);
+        } catch (BadQueryException bad) {
+            throw Problem.badRequest(String.valueOf(bad.getMessage()));
         }
     }
 

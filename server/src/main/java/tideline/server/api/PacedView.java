@@ -54,6 +54,11 @@ final class PacedView implements View {
     }
 
     @Override
+    public long highestStamp() {
+        return view.highestStamp();
+    }
+
+    @Override
     public StoredRecord find(Key key) {
         pauseIfDue();
         return interruptible(view.find(key));
@@ -91,7 +96,7 @@ final class PacedView implements View {
         }
     }
 
-    private void pauseIfDue() {
+    void pauseIfDue() {
         try {
             pace.requireWanted();
             pace.pauseIfDue(() -> open.forEach(RecordCursor::suspend));

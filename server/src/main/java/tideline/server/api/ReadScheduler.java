@@ -3,12 +3,15 @@ package tideline.server.api;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.query.ViewSource;
 import tideline.server.http.Request;
 import tideline.server.http.SpoolSpace;
 import tideline.server.http.SpooledOutput;
@@ -34,6 +37,19 @@ final class ReadScheduler {
 
     /** Makes an answer from one instant of the store. It may be abandoned part-way, and run again. */
     interface Reading {
+        void write(ViewSource views, OutputStream out) throws IOException;
+
+        /** For a reading to which any instant will do. */
+        static Reading ofView(ViewReading reading) {
+            return (views, out) -> {
+                try (View view = views.paced(views.open())) {
+                    reading.write(view, out);
+                }
+            };
+        }
+    }
+
+    interface ViewReading {
         void write(View view, OutputStream out) throws IOException;
     }
 
@@ -67,14 +83,11 @@ final class ReadScheduler {
     void stream(Reading reading, Request request, OutputStream client) throws IOException {
         try (var out = SpooledOutput.streaming(spools, request, client)) {
             request.acquire(streams);
-            onPlatformThread(() -> {
-                try (View view = new PacedView(lastingViews.get(), new Slicing(request, out))) {
-                    request.acquire(slices);
-                    reading.write(view, out);
-                } finally {
-                    request.release(slices);
-                }
-            });
+            try {
+                onPlatformThread(() -> reading.write(new PacedViews(lastingViews, new Slicing(request, out)), out));
+            } finally {
+                request.release(slices);
+            }
             out.drain();
         } finally {
             request.release(streams);
@@ -85,11 +98,7 @@ final class ReadScheduler {
         try (var out = SpooledOutput.withheld(spools, request, client)) {
             try {
                 request.acquire(buffering);
-                onPlatformThread(() -> {
-                    try (View view = new PacedView(views.get(), new Limit(out, System.nanoTime()))) {
-                        reading.write(view, out);
-                    }
-                });
+                onPlatformThread(() -> reading.write(new PacedViews(views, new Limit(out, System.nanoTime())), out));
             } finally {
                 request.release(buffering);
             }
@@ -126,6 +135,33 @@ final class ReadScheduler {
         }
     }
 
+    private static final class PacedViews implements ViewSource {
+        private final Supplier<View> views;
+        private final PacedView.Pace pace;
+        private @Nullable PacedView latest;
+
+        PacedViews(Supplier<View> views, PacedView.Pace pace) {
+            this.views = views;
+            this.pace = pace;
+        }
+
+        @Override
+        public View open() {
+            return views.get();
+        }
+
+        @Override
+        public View paced(View view) {
+            latest = new PacedView(view, pace);
+            return latest;
+        }
+
+        @Override
+        public void checkpoint() {
+            Objects.requireNonNull(latest).pauseIfDue();
+        }
+    }
+
     /** A buffered read never pauses. It is abandoned instead. */
     private record Limit(SpooledOutput out, long startNanos) implements PacedView.Pace {
         @Override
@@ -136,12 +172,13 @@ final class ReadScheduler {
         }
     }
 
-    /** A streamed read pauses for a client that is behind, and for other reads. */
+    /** A streamed read pauses for a client that is behind and for other reads, and waits for its first permit likewise. */
     private final class Slicing implements PacedView.Pace {
         private final Request request;
         private final SpooledOutput out;
         private long startNanos = System.nanoTime();
         private boolean isSliceOver;
+        private boolean hasBegun;
 
         Slicing(Request request, SpooledOutput out) {
             this.request = request;
@@ -159,13 +196,14 @@ final class ReadScheduler {
 
         @Override
         public void pauseIfDue(Runnable beforePausing) throws IOException {
-            if (out.isClientBehind() || (isSliceOver && slices.hasQueuedThreads())) {
+            if (!hasBegun || out.isClientBehind() || (isSliceOver && slices.hasQueuedThreads())) {
                 beforePausing.run();
                 request.release(slices);
                 out.drain();
                 request.acquire(slices);
                 startNanos = System.nanoTime();
                 isSliceOver = false;
+                hasBegun = true;
             }
         }
     }

@@ -9,7 +9,6 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.record.EntityTag;
 import tideline.record.Field;
@@ -27,9 +26,6 @@ import tideline.sync.State;
 
 /** The calls that read records. Each reads one view of the store, and holds no more than a record at a time. */
 final class Reads {
-    /** There is no index of conflicts. A page that has looked at so many records ends, and says where to go on. */
-    private static final int MAX_EXAMINED_FOR_CONFLICTS = 1_000_000;
-
     private static final int SMALL_RECORD_BYTES = 32 * 1024;
 
     /** Merging more entries than this only to learn that the record is not small would double the cost of reading it. */
@@ -89,7 +85,9 @@ final class Reads {
     Response export(Call call) throws IOException {
         State state = awaitCondition(call);
         Response response = Response.of(
-                200, "application/x-ndjson", out -> scheduler.stream(this::writeExport, call.request(), out));
+                200,
+                "application/x-ndjson",
+                out -> scheduler.stream(Reading.ofView(this::writeExport), call.request(), out));
         return Api.stamp(response, state);
     }
 
@@ -104,33 +102,6 @@ final class Reads {
         });
         return Api.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.stream(reading, call.request(), out)), state);
-    }
-
-    Response conflicts(Call call) throws IOException {
-        String collection = call.collectionFilter();
-        Key after = conflictsAfter(call, collection);
-        int limit = call.limit();
-        return object(call, (view, json) -> {
-            RecordCursor records =
-                    collection == null ? view.all(after) : view.scan(collection, "", after == null ? "" : after.id());
-            Key last = null;
-            int found = 0;
-            json.writeArrayFieldStart("records");
-            for (int seen = 1;
-                    found < limit
-                            && seen <= MAX_EXAMINED_FOR_CONFLICTS
-                            && records.nextRecord() instanceof Merged record;
-                    seen++) {
-                if (!record.conflicts().isEmpty()) {
-                    new RecordWriter(json, lineage).writeWithCollection(record);
-                    found++;
-                }
-                last = record.key();
-            }
-            json.writeEndArray();
-            json.writeStringField(
-                    "next", last != null && records.nextRecord() != null ? last.collection() + "/" + last.id() : null);
-        });
     }
 
     Response collections(Call call) throws IOException {
@@ -168,12 +139,12 @@ final class Reads {
         return node.state();
     }
 
-    interface Members {
+    private interface Members {
         void write(View view, JsonGenerator json) throws IOException;
     }
 
     /** An answer that is one object, made from one view once the call's condition holds. */
-    Response object(Call call, Members members) throws IOException {
+    private Response object(Call call, Members members) throws IOException {
         State state = awaitCondition(call);
         Reading reading = asObject(members);
         return Api.stamp(
@@ -181,14 +152,14 @@ final class Reads {
     }
 
     private static Reading asObject(Members members) {
-        return (view, out) -> JsonOutput.writeObject(out, json -> members.write(view, json));
+        return Reading.ofView((view, out) -> JsonOutput.writeObject(out, json -> members.write(view, json)));
     }
 
     /** The record is read again, since holding it while waiting for the scheduler would defeat the purpose. */
     private Response getLarge(Key key, State state, Request request) throws IOException {
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", JsonOutput.JSON_TYPE);
         boolean headOnly = request.method().equals("HEAD");
-        Reading reading = (view, out) -> {
+        Reading reading = Reading.ofView((view, out) -> {
             Merged record = view.get(key);
             if (record == null) {
                 throw missing(state);
@@ -197,7 +168,7 @@ final class Reads {
             if (!headOnly) {
                 JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
             }
-        };
+        });
         if (headOnly) {
             scheduler.run(reading, request, OutputStream.nullOutputStream());
         }
@@ -225,18 +196,6 @@ final class Reads {
             }
         }
         return count;
-    }
-
-    private static @Nullable Key conflictsAfter(Call call, @Nullable String collection) {
-        String after = call.parameter("after");
-        if (after == null) {
-            return null;
-        }
-        String[] parts = after.split("/", 2);
-        if (parts.length < 2 || (collection != null && !collection.equals(parts[0]))) {
-            throw Problem.badRequest("Give 'after' as the previous page gave 'next': collection/id.");
-        }
-        return Inputs.key(parts[0], parts[1]);
     }
 
     /** It carries the state from before the read. */

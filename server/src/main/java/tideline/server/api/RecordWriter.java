@@ -8,6 +8,8 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Stamps;
 import tideline.record.Field;
@@ -15,8 +17,16 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
 
-/** Records and writes as clients see them. */
-record RecordWriter(JsonGenerator json, Lineage lineage) {
+/**
+ * Records and writes as clients see them.
+ *
+ * @param shown what is wanted of a field, or null for nothing
+ */
+record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, @Nullable Field> shown) {
+    RecordWriter(JsonGenerator json, Lineage lineage) {
+        this(json, lineage, field -> field);
+    }
+
     private static final SerializableString VALUE = new SerializedString("value");
     private static final SerializableString TAG = new SerializedString("tag");
 
@@ -71,8 +81,10 @@ record RecordWriter(JsonGenerator json, Lineage lineage) {
     private void writeBody(List<Field> fields) throws IOException {
         json.writeObjectFieldStart("body");
         for (Field field : fields) {
-            json.writeFieldName(field.name());
-            writeValue(field);
+            if (shown.apply(field) instanceof Field part) {
+                json.writeFieldName(part.name());
+                writeValue(part);
+            }
         }
         json.writeEndObject();
     }
@@ -81,16 +93,19 @@ record RecordWriter(JsonGenerator json, Lineage lineage) {
         json.writeObjectFieldStart("conflicts");
         String name = null;
         for (Merged.Conflict conflict : conflicts) {
-            if (!conflict.field().name().equals(name)) {
+            if (!(shown.apply(conflict.field()) instanceof Field part)) {
+                continue;
+            }
+            if (!part.name().equals(name)) {
                 if (name != null) {
                     json.writeEndArray();
                 }
-                name = conflict.field().name();
+                name = part.name();
                 json.writeArrayFieldStart(name);
             }
             json.writeStartObject();
             json.writeFieldName(VALUE);
-            writeValue(conflict.field());
+            writeValue(part);
             json.writeFieldName(TAG);
             json.writeString(lineage.format(conflict.tag()));
             json.writeEndObject();

@@ -33,11 +33,14 @@ final class Writes {
         Key key = call.key();
         Merge merge = Inputs.merge(call.parameter("merge"));
         List<Tag> resolves = call.resolves();
-        Duration peerTimeout = peerTimeout(call);
         Precondition precondition = call.precondition();
         List<Field> fields = op == Op.DELETE ? List.of() : BodyParser.forOp(op, fields(call));
-        Tag tag = save(List.of(new Edit(op, merge, key, fields, resolves, precondition)))
-                .getFirst();
+        return one(new Edit(op, merge, key, fields, resolves, precondition), call);
+    }
+
+    Response one(Edit edit, Call call) throws IOException {
+        Duration peerTimeout = peerTimeout(call);
+        Tag tag = save(List.of(edit)).getFirst();
         return JsonOutput.object(
                 statusAfterWaiting(tag, peerTimeout, call), json -> json.writeStringField("tag", lineage.format(tag)));
     }

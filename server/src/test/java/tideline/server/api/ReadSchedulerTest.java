@@ -123,7 +123,7 @@ class ReadSchedulerTest implements Handler {
         List<String> path = request.target().path();
         long keys = Long.parseLong(path.get(1));
         byte[] each = "~".repeat(Integer.parseInt(path.get(2))).getBytes(ISO_8859_1);
-        Reading reading = (view, out) -> {
+        Reading reading = Reading.ofView((view, out) -> {
             assertFalse(Thread.currentThread().isVirtual());
             if (path.getFirst().equals("huge")) {
                 EntrySource entries = ((LargeRecord) view.find(new Key("c", "huge")))
@@ -137,7 +137,7 @@ class ReadSchedulerTest implements Handler {
             for (long i = 0; i < keys && cursor.next(); i++) {
                 out.write(each);
             }
-        };
+        });
         return Response.of(200, "text/plain", (OutputStream out) -> {
             if (!path.getFirst().equals("stream")) {
                 scheduler.run(reading, request, out);
@@ -212,6 +212,11 @@ class ReadSchedulerTest implements Handler {
         @Override
         public ClockMap applied() {
             return ClockMap.EMPTY;
+        }
+
+        @Override
+        public long highestStamp() {
+            return 0;
         }
 
         @Override

@@ -12,14 +12,14 @@ import tideline.store.StoreDamagedException;
  * Looks over RocksDB's list of files before RocksDB does. Version 11.8 trusts a record's type before its checksum, and
  * spins for ever in {@code open} if a flipped bit has made that one of the types for recycled files.
  */
-final class Manifest {
+public final class Manifest {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 7;
     private static final int LAST_ORDINARY_TYPE = 4;
 
     private Manifest() {}
 
-    static void check(Path folder) {
+    public static void check(Path folder) {
         try {
             checkCurrent(folder);
         } catch (IOException e) {

@@ -8,8 +8,6 @@ import tideline.store.run.KeyRange;
 
 /** A view that also shows its rows as they are stored, removals and all. */
 public interface RowSource extends View {
-    long highestStamp();
-
     /** Ranges of some megabytes each that cover every key, in order. */
     default List<KeyRange> ranges() {
         return ranges(16 << 20);

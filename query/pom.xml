@@ -1,0 +1,16 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>tideline</groupId><artifactId>tideline</artifactId><version>0.1.0</version></parent>
+
+  <artifactId>tideline-query</artifactId>
+  <description>Selectors, sorting and secondary indexes.</description>
+
+  <dependencies>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-log</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-store</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
+  </dependencies>
+</project>

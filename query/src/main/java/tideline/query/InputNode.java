@@ -1,0 +1,113 @@
+package tideline.query;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A part of a client's JSON that knows where it lies, so that a complaint about it can say so.
+ *
+ * @param name its name in its parent, if that is an object
+ * @param text of a scalar
+ */
+public record InputNode(
+        String place, String name, JsonToken token, String text, Value value, List<InputNode> children) {
+    private static final int MAX_TOKENS = 25_000;
+    private static final int MAX_DEPTH = 64;
+    private static final int MAX_PLACE_CHARS = 256;
+
+    /** @param what names the whole in a complaint */
+    public static InputNode parse(byte[] json, String what) {
+        try (JsonParser parser = Value.JSON.createParser(json)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw new BadQueryException(what, "send a JSON object, in braces.");
+            }
+            InputNode whole = read(parser, "", "", new int[] {MAX_TOKENS});
+            if (parser.nextToken() != null) {
+                throw new BadQueryException(what, "something follows the JSON object. Send just the one.");
+            }
+            return new InputNode(what, "", whole.token, "", whole.value, whole.children);
+        } catch (JsonProcessingException e) {
+            throw new BadQueryException(
+                    e.getLocation() == null
+                            ? what
+                            : what + ", column " + e.getLocation().getColumnNr(),
+                    "this is not valid JSON.");
+        } catch (IOException _) {
+            throw new BadQueryException(what, "this is not valid UTF-8.");
+        }
+    }
+
+    public BadQueryException wrong(String advice) {
+        return new BadQueryException(place, advice);
+    }
+
+    public boolean isObject() {
+        return token == JsonToken.START_OBJECT;
+    }
+
+    public List<InputNode> members() {
+        require(isObject(), "give an object.");
+        return children;
+    }
+
+    public List<InputNode> elements() {
+        require(token == JsonToken.START_ARRAY, "give an array.");
+        return children;
+    }
+
+    public String string() {
+        require(token == JsonToken.VALUE_STRING, "give a string.");
+        return text;
+    }
+
+    /** A string as JSON. */
+    public String quoted() {
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(string())) + '"';
+    }
+
+    public boolean truth() {
+        require(token.isBoolean(), "give true or false.");
+        return token == JsonToken.VALUE_TRUE;
+    }
+
+    public void require(boolean right, String advice) {
+        if (!right) {
+            throw wrong(advice);
+        }
+    }
+
+    private static InputNode read(JsonParser json, String fullPlace, String name, int[] tokensLeft) throws IOException {
+        String place = fullPlace.substring(0, Math.min(fullPlace.length(), MAX_PLACE_CHARS));
+        if (--tokensLeft[0] < 0 || json.getParsingContext().getNestingDepth() > MAX_DEPTH) {
+            throw new BadQueryException(place, "use at most 25,000 values in all, nested at most 64 deep.");
+        }
+        JsonToken token = json.currentToken();
+        List<InputNode> children = new ArrayList<>();
+        if (token == JsonToken.START_ARRAY) {
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                children.add(read(json, place + "[" + children.size() + "]", "", tokensLeft));
+            }
+            Value array =
+                    new Value.Array(children.stream().map(InputNode::value).toList());
+            return new InputNode(place, name, token, "", array, children);
+        }
+        if (token == JsonToken.START_OBJECT) {
+            Map<String, Value> members = new LinkedHashMap<>();
+            while (json.nextFieldName() instanceof String member) {
+                json.nextToken();
+                InputNode child = read(json, place.isEmpty() ? member : place + "." + member, member, tokensLeft);
+                child.require(members.put(member, child.value) == null, "this comes twice. Give it once.");
+                children.add(child);
+            }
+            return new InputNode(place, name, token, "", new Value.Members(members), children);
+        }
+        return new InputNode(place, name, token, json.getText(), Value.read(json), List.of());
+    }
+}

@@ -1,0 +1,115 @@
+package tideline.query;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.fasterxml.jackson.core.JsonToken;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
+
+/**
+ * What a client asks of one collection.
+ *
+ * @param projection null for whole records
+ * @param after where the page before ended
+ * @param count whether only the number of matches is wanted
+ */
+public record Query(
+        String collection,
+        Selector selector,
+        Sort sort,
+        @Nullable Projection projection,
+        int limit,
+        @Nullable SortKey after,
+        boolean count) {
+
+    private static final List<String> MEMBERS =
+            List.of("collection", "selector", "sort", "fields", "limit", "bookmark", "count");
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 10_000;
+    private static final int MAX_SORT_FIELDS = 8;
+
+    /** Each of these fields of one record is in memory at once, and may be a megabyte. */
+    private static final int MAX_FIELDS_READ = 32;
+
+    /**
+     * A member that is null counts as left out.
+     *
+     * @throws BadQueryException if this is not a query
+     */
+    public static Query parse(byte[] json) {
+        InputNode whole = InputNode.parse(json, "the query");
+        Map<String, InputNode> given = new HashMap<>();
+        for (InputNode member : whole.members()) {
+            member.require(MEMBERS.contains(member.name()), "leave this out. A query has " + MEMBERS + ".");
+            if (member.token() != JsonToken.VALUE_NULL) {
+                given.put(member.name(), member);
+            }
+        }
+        if (!(given.get("collection") instanceof InputNode collection)) {
+            throw whole.wrong("name a 'collection'.");
+        }
+        collection.require(Key.isCollection(collection.string()), "give a name that matches [a-z][a-z0-9_-]{0,63}.");
+        Sort sort = new Sort(given.get("sort") instanceof InputNode node ? sortFields(node) : List.of());
+        var query = new Query(
+                collection.string(),
+                given.get("selector") instanceof InputNode node
+                        ? SelectorParser.parse(node)
+                        : new Selector.And(List.of()),
+                sort,
+                given.get("fields") instanceof InputNode node ? Projection.of(paths(node)) : null,
+                given.get("limit") instanceof InputNode node ? limit(node) : DEFAULT_LIMIT,
+                given.get("bookmark") instanceof InputNode node ? bookmark(node, sort) : null,
+                given.get("count") instanceof InputNode node && node.truth());
+        whole.require(query.fieldsRead().size() <= MAX_FIELDS_READ, "select and sort by at most 32 top-level fields.");
+        return query;
+    }
+
+    /** The top-level fields that the selector and the sort look at. */
+    Set<String> fieldsRead() {
+        return Stream.concat(selector.paths(), sort.fields().stream().map(Sort.By::path))
+                .map(FieldPath::field)
+                .collect(toSet());
+    }
+
+    public static List<FieldPath> paths(InputNode list) {
+        return list.elements().stream()
+                .map(path -> FieldPath.parse(path.string(), path))
+                .toList();
+    }
+
+    private static List<Sort.By> sortFields(InputNode list) {
+        list.require(list.elements().size() <= MAX_SORT_FIELDS, "sort by at most 8 fields.");
+        return list.elements().stream().map(Query::sortField).toList();
+    }
+
+    private static Sort.By sortField(InputNode field) {
+        if (field.token() == JsonToken.VALUE_STRING) {
+            return new Sort.By(FieldPath.parse(field.string(), field), false);
+        }
+        field.require(field.isObject() && field.members().size() == 1, "give one field, as {\"severity\":\"desc\"}.");
+        InputNode direction = field.members().getFirst();
+        direction.require(List.of("asc", "desc").contains(direction.text()), "give \"asc\" or \"desc\".");
+        return new Sort.By(
+                FieldPath.parse(direction.name(), direction), direction.text().equals("desc"));
+    }
+
+    private static int limit(InputNode node) {
+        boolean isWhole =
+                node.token() == JsonToken.VALUE_NUMBER_INT && node.text().length() < 9;
+        int limit = isWhole ? Integer.parseInt(node.text()) : 0;
+        node.require(limit >= 1 && limit <= MAX_LIMIT, "give a whole number from 1 to 10000.");
+        return limit;
+    }
+
+    private static SortKey bookmark(InputNode node, Sort sort) {
+        if (SortKey.fromBookmark(node.string(), sort.fields().size()) instanceof SortKey key) {
+            return key;
+        }
+        throw node.wrong("give the bookmark of the page before, with the same sort.");
+    }
+}

@@ -1,0 +1,94 @@
+package tideline.query.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tideline.query.BadQueryException;
+import tideline.query.FieldPath;
+import tideline.query.InputNode;
+import tideline.query.Query;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+
+/**
+ * An index that a client has asked for. It is saved as an ordinary record in a reserved collection, so it reaches the
+ * fleet by the same means as any write, through replicas that know nothing of indexes too.
+ */
+public record IndexDefinition(String collection, String name, List<FieldPath> fields) {
+    public static final String COLLECTION = "tideline-indexes";
+
+    private static final String FIELDS = "fields";
+    private static final int MAX_FIELDS = 8;
+    private static final int MAX_JSON_BYTES = 16 << 10;
+
+    public static Key keyOf(String collection, String name) {
+        if (!Key.isCollection(collection) || !Key.isCollection(name)) {
+            throw new BadQueryException("the path", "a collection's and an index's name match [a-z][a-z0-9_-]{0,63}.");
+        }
+        return new Key(COLLECTION, collection + "/" + name);
+    }
+
+    /**
+     * The write that defines an index. The newest wins, since two definitions cannot be merged.
+     *
+     * @param json such as {@code {"fields":["line","status"]}}
+     */
+    public static Edit toEdit(Key key, byte[] json) {
+        InputNode whole = InputNode.parse(json, "the definition");
+        whole.require(whole.members().size() == 1, "give just 'fields', as {\"fields\":[\"line\",\"status\"]}.");
+        InputNode list = whole.members().getFirst();
+        list.require(list.name().equals(FIELDS), "leave this out. A definition has only 'fields'.");
+        paths(list);
+        String text = list.elements().stream().map(InputNode::quoted).collect(joining(",", "[", "]"));
+        list.require(text.getBytes(UTF_8).length <= MAX_JSON_BYTES, "use shorter names.");
+        return new Edit(Op.PUT, Merge.LATEST, key, List.of(Field.of(FIELDS, text)), List.of());
+    }
+
+    /** Null if the record is no definition, as one that a client wrote there by hand need not be. */
+    static @Nullable IndexDefinition from(Merged record) {
+        String[] names = record.key().id().split("/", -1);
+        Field field = record.body().size() == 1 ? record.body().getFirst() : null;
+        if (names.length != 2 || field == null || !field.name().equals(FIELDS)) {
+            return null;
+        }
+        if (!(field.json() instanceof byte[] json) || json.length > MAX_JSON_BYTES) {
+            return null;
+        }
+        try {
+            keyOf(names[0], names[1]);
+            byte[] whole = ("{\"fields\":" + new String(json, UTF_8) + "}").getBytes(UTF_8);
+            return new IndexDefinition(
+                    names[0],
+                    names[1],
+                    paths(InputNode.parse(whole, "").members().getFirst()));
+        } catch (BadQueryException _) {
+            return null;
+        }
+    }
+
+    public Key key() {
+        return keyOf(collection, name);
+    }
+
+    /** Names its entries on disk. A change of fields makes it another index. */
+    long id() {
+        String text = collection + "/" + name
+                + fields.stream().map(path -> "\n" + path).collect(joining());
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits();
+    }
+
+    private static List<FieldPath> paths(InputNode list) {
+        List<FieldPath> paths = Query.paths(list);
+        list.require(!paths.isEmpty() && paths.size() <= MAX_FIELDS, "give 1 to 8 fields.");
+        list.require(Set.copyOf(paths).size() == paths.size(), "give each field once.");
+        return paths;
+    }
+}

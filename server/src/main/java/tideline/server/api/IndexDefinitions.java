@@ -1,0 +1,68 @@
+package tideline.server.api;
+
+import java.io.IOException;
+import java.util.List;
+import tideline.query.FieldPath;
+import tideline.query.index.IndexDefinition;
+import tideline.query.index.Indexes;
+import tideline.query.index.QueryEngine;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.server.http.Problem;
+import tideline.server.http.Response;
+
+/** The calls that define, drop and list indexes. A definition is a record, so the first two are writes. */
+record IndexDefinitions(QueryEngine engine, Writes writes) {
+    private static final int MAX_BYTES = 16 << 10;
+
+    Response put(Call call) throws IOException {
+        Key key = key(call);
+        Edit edit = IndexDefinition.toEdit(key, call.request().body(MAX_BYTES, "A definition may be 16 KiB at most."));
+        long others = engine.refreshIndexes().stream()
+                .filter(index -> !index.definition().key().equals(key))
+                .count();
+        if (others >= Indexes.MAX_DEFINITIONS) {
+            throw Problem.badRequest("A fleet may have " + Indexes.MAX_DEFINITIONS + " indexes. Delete one first.");
+        }
+        return save(edit, call);
+    }
+
+    Response delete(Call call) throws IOException {
+        return save(new Edit(Op.DELETE, Merge.LATEST, key(call), List.of(), List.of()), call);
+    }
+
+    Response list() {
+        List<Indexes.Status> indexes = engine.refreshIndexes();
+        return JsonOutput.object(200, json -> {
+            json.writeArrayFieldStart("indexes");
+            for (Indexes.Status index : indexes) {
+                json.writeStartObject();
+                json.writeStringField("collection", index.definition().collection());
+                json.writeStringField("name", index.definition().name());
+                json.writeArrayFieldStart("fields");
+                for (FieldPath field : index.definition().fields()) {
+                    json.writeString(field.toString());
+                }
+                json.writeEndArray();
+                json.writeStringField("state", index.isBuilt() ? "ready" : "building");
+                json.writeNumberField("records_read", index.recordsRead());
+                json.writeNumberField("behind_writes", index.lagWrites());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        });
+    }
+
+    private Response save(Edit edit, Call call) throws IOException {
+        Response response = writes.one(edit, call);
+        engine.refreshIndexes();
+        return response;
+    }
+
+    private static Key key(Call call) {
+        return IndexDefinition.keyOf(
+                call.target().path().get(2), call.target().path().get(3));
+    }
+}

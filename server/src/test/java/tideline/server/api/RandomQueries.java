@@ -1,0 +1,88 @@
+package tideline.server.api;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Edits and queries over so few ids, fields and values that they keep meeting. */
+record RandomQueries(Random random) {
+    static final List<String> PATHS = List.of("a", "b", "c", "d.x");
+
+    private static final String LONG = "\"" + "x".repeat(200);
+    private static final List<String> COMMON = List.of("1", "2", "3", "\"p\"");
+    private static final List<String> RARE = List.of(
+            "null",
+            "true",
+            "-1.5",
+            "1.0",
+            "\"\"",
+            "\"p\\u0000\"",
+            LONG + "1\"",
+            LONG + "2\"",
+            "[]",
+            "[1,2]",
+            "[3,\"p\",[1]]",
+            "{\"x\":1}",
+            "{\"x\":2}",
+            "[{\"x\":1},{\"x\":3}]",
+            IntStream.range(0, 300).mapToObj(Integer::toString).collect(joining(",", "[", "]")));
+
+    /** @param sort the elements of the array, each followed by a comma */
+    record Query(String selector, String sort, int limit) {}
+
+    String batch(int lines) {
+        return Stream.generate(this::edit).limit(lines).collect(joining("\n"));
+    }
+
+    Query query() {
+        List<String> paths = new ArrayList<>(PATHS);
+        if (random.nextBoolean()) {
+            Collections.shuffle(paths, random);
+        }
+        int conditions = random.nextInt(4);
+        String selector = paths.subList(0, conditions).stream()
+                .map(path -> "\"" + path + "\":" + condition())
+                .collect(joining(",", "{", "}"));
+        int firstSorted = random.nextInt(conditions + 1);
+        String direction = pick(List.of("asc", "desc"));
+        String sort = paths.stream()
+                .skip(firstSorted)
+                .limit(random.nextInt(4))
+                .map(path -> "{\"%s\":\"%s\"},".formatted(path, random.nextInt(6) == 0 ? "asc" : direction))
+                .collect(joining());
+        return new Query(selector, sort, pick(List.of(1, 3, 10, 1_000)));
+    }
+
+    private String condition() {
+        return switch (random.nextInt(8)) {
+            case 0 -> "{\"%s\":%s}".formatted(pick(List.of("$gt", "$gte", "$lt", "$lte", "$ne")), value());
+            case 1 -> "{\"$gte\":%s,\"$lt\":%s}".formatted(value(), value());
+            case 2 -> "{\"%s\":[%s,%s]}".formatted(pick(List.of("$in", "$in", "$nin")), value(), value());
+            case 3 -> random.nextBoolean() ? "{\"$exists\":" + random.nextBoolean() + "}" : value();
+            default -> value();
+        };
+    }
+
+    private String edit() {
+        String op = pick(List.of("put", "put", "put", "patch", "patch", "patch", "patch", "delete"));
+        String body = Stream.of("a", "b", "c", "d", "other")
+                .filter(_ -> !op.equals("delete") && random.nextInt(10) < (op.equals("put") ? 9 : 2))
+                .map(name -> "\"" + name + "\":" + (name.equals("d") ? "{\"x\":" + value() + "}" : value()))
+                .collect(joining(",", "{", "}"));
+        return "{\"op\":\"%s\",\"collection\":\"c\",\"id\":\"%d\",\"body\":%s,\"merge\":\"%s\"}"
+                .formatted(op, random.nextInt(150), body, pick(List.of("keep", "keep", "latest")));
+    }
+
+    private String value() {
+        return pick(random.nextInt(6) == 0 ? RARE : COMMON);
+    }
+
+    private <T> T pick(List<T> items) {
+        return items.get(random.nextInt(items.size()));
+    }
+}
