@@ -56,6 +56,9 @@ final class EveningCommand implements Callable<Integer> {
     @Option(names = "--dir", required = true, description = "Where the replica's folder and log go, and stay.")
     private Path dir;
 
+    @Option(names = "--log-dir", description = "Puts the replica's log of writes in this folder, on a second disk.")
+    private @Nullable Path logDir;
+
     @Option(names = "--depots", description = "One or two.")
     private int depots = 1;
 
@@ -102,6 +105,9 @@ final class EveningCommand implements Callable<Integer> {
             String name = timetable.nameOf(index);
             long endMillis = System.currentTimeMillis();
             Folders.delete(dir.resolve(name));
+            if (logDir != null) {
+                PreparedFolder.createWithLogIn(dir.resolve(name), name, logDir.resolve(name));
+            }
             HistoryReplay replay = new HistoryReplay(archive);
             if (timetable.dutyOf(index) == Timetable.Duty.DEPOT) {
                 replay.depot(dir.resolve(name), name, endMillis);

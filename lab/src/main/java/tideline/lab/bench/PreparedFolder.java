@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.lab.fleet.Folders;
 import tideline.log.FileDisk;
 import tideline.log.Log;
 import tideline.log.LogLimits;
@@ -116,6 +117,16 @@ final class PreparedFolder implements AutoCloseable {
             }
         }
         return bytes;
+    }
+
+    /** Makes an empty folder whose log is a symbolic link to another, which is emptied. */
+    static void createWithLogIn(Path path, String name, Path logFolder) throws IOException {
+        Folders.delete(logFolder);
+        try (DataFolder empty = claim(path, name)) {
+            Files.delete(empty.log());
+            Files.createSymbolicLink(
+                    empty.log(), Files.createDirectories(logFolder).toAbsolutePath());
+        }
     }
 
     /** Makes a new folder for the replica of this name, from one that nothing is writing to. */
