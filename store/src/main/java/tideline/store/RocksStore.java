@@ -179,6 +179,11 @@ public final class RocksStore implements Store {
         return manual.preparer();
     }
 
+    /** Blocks until no compaction is due, and takes every core for it. For a store that is being loaded, not served. */
+    public void finishCompaction() {
+        tiers.finishCompaction();
+    }
+
     /** Does not flush, since the log has everything. */
     @Override
     public void close() {

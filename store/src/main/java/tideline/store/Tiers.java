@@ -109,6 +109,10 @@ final class Tiers implements AutoCloseable {
         return backlogUntilNanos - System.nanoTime() > 0;
     }
 
+    void finishCompaction() {
+        whileIngesting(database::finishCompaction);
+    }
+
     void flush() {
         whileIngesting(this::flushRuns);
     }

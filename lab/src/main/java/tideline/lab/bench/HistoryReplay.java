@@ -23,7 +23,7 @@ final class HistoryReplay {
     /** Adds parts to a train's store, up to but not including {@code toPart}. No peer will ask for its log. */
     void train(Path path, String name, int fromPart, int toPart) throws IOException, InterruptedException {
         try (PreparedFolder folder = new PreparedFolder(path, name, new Lineage())) {
-            replay(name, fromPart, toPart, (_, blocks) -> folder.apply(blocks));
+            replay(folder, name, fromPart, toPart, (_, blocks) -> folder.apply(blocks));
             folder.cutLog();
             folder.settle();
         }
@@ -33,16 +33,16 @@ final class HistoryReplay {
     void depot(Path path, String name, long endMillis) throws IOException, InterruptedException {
         int firstLogged = plan.partsBefore(Math.min(plan.minutes(), (int) LOG_RETENTION.toMinutes()));
         try (PreparedFolder folder = new PreparedFolder(path, name, new Lineage())) {
-            replay(name, 0, plan.preloadParts(), (_, blocks) -> folder.apply(blocks));
+            replay(folder, name, 0, plan.preloadParts(), (_, blocks) -> folder.apply(blocks));
             SnapshotPast snapshots =
                     folder.prepareSnapshots(LOG_RETENTION, endMillis - plan.minutes() * 60_000L, endMillis);
             PartSink store = (part, blocks) -> {
                 folder.apply(blocks);
                 folder.afterApplying(() -> snapshots.passTo(endMillis - (plan.parts() - part - 1) * 60_000L));
             };
-            replay(name, plan.preloadParts(), firstLogged, store);
+            replay(folder, name, plan.preloadParts(), firstLogged, store);
             folder.cutLog();
-            replay(name, firstLogged, plan.parts(), (part, blocks) -> {
+            replay(folder, name, firstLogged, plan.parts(), (part, blocks) -> {
                 long minuteMillis = endMillis - (plan.parts() - part) * 60_000L;
                 for (int i = 0; i < blocks.size(); i++) {
                     folder.log(blocks.subList(i, i + 1), minuteMillis + 60_000L * (i + 1) / blocks.size());
@@ -57,12 +57,14 @@ final class HistoryReplay {
         void accept(int part, List<Block> blocks);
     }
 
-    private void replay(String name, int fromPart, int toPart, PartSink sink) throws IOException, InterruptedException {
+    private void replay(PreparedFolder folder, String name, int fromPart, int toPart, PartSink sink)
+            throws IOException, InterruptedException {
         Future<List<Block>> next = fetch(fromPart, toPart);
         for (int part = fromPart; part < toPart; part++) {
             List<Block> blocks = Parallel.await(next);
             next = fetch(part + 1, toPart);
             sink.accept(part, blocks);
+            folder.settleIfRoomIsShort();
             Progress.update("%s has %d of %d parts of the history", name, part + 1, toPart);
         }
     }

@@ -22,7 +22,6 @@ import tideline.store.RocksStore;
 import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
 import tideline.store.Store;
-import tideline.store.rocks.Database;
 import tideline.sync.local.Memo;
 import tideline.sync.wire.Membership;
 
@@ -40,6 +39,7 @@ final class PreparedFolder implements AutoCloseable {
     private ClockMap map;
     private List<Block> batch = new ArrayList<>();
     private long batchBytes;
+    private long freeWhenSettledBytes;
     private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
 
     PreparedFolder(Path path, String name, Lineage lineage) throws IOException {
@@ -50,6 +50,7 @@ final class PreparedFolder implements AutoCloseable {
         new Memo(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of()).save(new FileDisk(folder.log()));
         this.store = RocksStore.open(folder.store(), lineage);
         this.map = store.applied();
+        this.freeWhenSettledBytes = freeBytes();
     }
 
     ClockMap map() {
@@ -103,9 +104,15 @@ final class PreparedFolder implements AutoCloseable {
     /** Does all the compaction that the writes so far have made due. */
     void settle() {
         flush();
-        store.close();
-        Database.compact(folder.store());
-        store = RocksStore.open(folder.store(), lineage);
+        store.finishCompaction();
+        freeWhenSettledBytes = freeBytes();
+    }
+
+    /** Compaction falls behind a replay, and needs about as much room again as what has piled up. */
+    void settleIfRoomIsShort() {
+        if (freeBytes() < freeWhenSettledBytes * 2 / 3) {
+            settle();
+        }
     }
 
     /** The size of the snapshot that a replica which holds these writes would get from this one. */
@@ -172,6 +179,10 @@ final class PreparedFolder implements AutoCloseable {
 
     private static boolean isImmutableInStore(Path file) {
         return file.toString().endsWith(".sst") || file.toString().matches(".*/prepared/(pages|flushes)/.*");
+    }
+
+    private long freeBytes() {
+        return path.toFile().getUsableSpace();
     }
 
     private void startApplying() {

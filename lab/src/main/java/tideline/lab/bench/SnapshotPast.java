@@ -34,7 +34,10 @@ final class SnapshotPast {
     /** The store has been given all that arrived up to this time. */
     void passTo(long nowMillis) {
         if (preparer.isStepDue(nowMillis)) {
-            isNearTheEnd |= endMillis - nowMillis <= REAL_STEPS * (nowMillis - lastStepMillis);
+            if (!isNearTheEnd && endMillis - nowMillis <= REAL_STEPS * (nowMillis - lastStepMillis)) {
+                isNearTheEnd = true;
+                store.finishCompaction(); // A depot does not begin to prepare while its disk is short of room.
+            }
             lastStepMillis = nowMillis;
             if (isNearTheEnd) {
                 store.flush();

@@ -2,6 +2,7 @@ package tideline.store.rocks;
 
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -40,14 +41,21 @@ final class Compaction {
         }
     }
 
-    /** Waits until no round is running or due. */
-    void awaitIdle() throws RocksDBException {
-        while (db.getLongProperty("rocksdb.compaction-pending") + db.getLongProperty("rocksdb.num-running-compactions")
-                > 0) {
-            if (db.getLongProperty("rocksdb.background-errors") > 0) {
-                throw new RocksDBException("a compaction failed");
+    /** Waits until no round is running or due, and lets as many run at once as there are cores. */
+    void finish() {
+        try {
+            int jobs = 2 * Runtime.getRuntime().availableProcessors();
+            db.setDBOptions(
+                    MutableDBOptions.builder().setMaxBackgroundJobs(jobs).build());
+            use(Threshold.STEADY);
+            while (count("compaction-pending") + count("num-running-compactions") > 0) {
+                if (count("background-errors") > 0) {
+                    throw new RocksDBException("a compaction failed");
+                }
+                LockSupport.parkNanos(POLL_NANOS);
             }
-            LockSupport.parkNanos(POLL_NANOS);
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
         }
     }
 
@@ -65,5 +73,9 @@ final class Compaction {
         } catch (RocksDBException e) {
             throw Failures.of(e);
         }
+    }
+
+    private long count(String property) throws RocksDBException {
+        return db.getLongProperty("rocksdb." + property);
     }
 }

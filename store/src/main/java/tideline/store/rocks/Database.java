@@ -71,20 +71,6 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Does the compaction that is due in a folder that is not open, on every core. An open database takes few. */
-    public static void compact(Path folder) {
-        RocksDB.loadLibrary();
-        int cores = Runtime.getRuntime().availableProcessors();
-        try (Tuning tuning = new Tuning();
-                RocksDB db = RocksDB.open(
-                        tuning.options().setMaxBackgroundJobs(2 * cores).setMaxSubcompactions(cores),
-                        folder.toString())) {
-            new Compaction(db).awaitIdle();
-        } catch (RocksDBException e) {
-            throw Failures.of(e);
-        }
-    }
-
     /** The rows as they are now. */
     public Edition edition() {
         shared.retain();
@@ -109,6 +95,11 @@ public final class Database implements AutoCloseable {
     /** Says that the last ingest was a snapshot, whose files no flush is to wait for. For one thread at a time. */
     public void noteInstall() {
         compaction.noteInstall();
+    }
+
+    /** Does the compaction that is due, and from now on may use every core for it. Not beside {@link #prepareForFlush}. */
+    public void finishCompaction() {
+        compaction.finish();
     }
 
     /** Merges in the staged rows and replaces the label, durably and at one instant. For one thread at a time. */
