@@ -82,7 +82,7 @@ final class Tiers implements AutoCloseable {
 
     /** Shows more runs, and the map that goes with them, at one instant. */
     void add(List<Run> runs, UnaryOperator<Applied> advance) {
-        runs.forEach(run -> appliedBytes.add(run.rowBytes()));
+        runs.forEach(run -> appliedBytes.add(run.inputBytes()));
         update(now -> now.adding(runs, advance.apply(now.applied())));
         for (List<Layer> crowd = crowd(); !crowd.isEmpty(); crowd = crowd()) {
             List<Layer> parts = crowd;

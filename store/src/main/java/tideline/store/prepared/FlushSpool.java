@@ -153,11 +153,8 @@ public final class FlushSpool {
             String name = path.getFileName().toString();
             if (name.matches("[0-9a-f]+-" + after + "-[0-9]{1,4}")) {
                 String[] parts = name.split("-", -1);
-                long sizeBytes = Folders.list(path).stream()
-                        .mapToLong(file -> file.toFile().length())
-                        .sum();
                 folders.remove(path);
-                return Optional.of(new Copy(parts[0], after, Integer.parseInt(parts[2]), sizeBytes));
+                return Optional.of(new Copy(parts[0], after, Integer.parseInt(parts[2]), Folders.sizeBytes(path)));
             }
         }
         return Optional.empty();

@@ -30,6 +30,11 @@ final class Folders {
         }
     }
 
+    /** Of the files that are directly in it. */
+    static long sizeBytes(Path folder) {
+        return list(folder).stream().mapToLong(file -> file.toFile().length()).sum();
+    }
+
     /** A file, or a folder and all that is in it. */
     static void delete(Path path) {
         if (Files.isDirectory(path)) {

@@ -101,6 +101,10 @@ final class PageFiles {
         }
     }
 
+    long sizeBytes() {
+        return Folders.sizeBytes(folder);
+    }
+
     /** No file may be being written. */
     void deleteAllBut(Stream<Extent> used) {
         Set<Path> kept = used.map(Extent::file).distinct().map(this::pathOf).collect(Collectors.toSet());

@@ -17,8 +17,11 @@ public record PreparationPolicy(
     private static final long MIB = 1 << 20;
     private static final long GIB = 1 << 30;
 
-    /** Twice this and the spool come to under 10 GB, if a slow train keeps a whole generation of files open. */
-    static final long MAX_BYTES = 3 * GIB;
+    /** The checkpoints reach back no further than a snapshot of this size. */
+    static final long MAX_SURVIVING_BYTES = 3 * GIB;
+
+    /** With replaced entries, and old files that slow trains keep open. With the spool, that is under 10 GB. */
+    static final long MAX_FILE_BYTES = 6 * GIB;
 
     /** A smaller store is scanned on demand in a few CPU-seconds. */
     private static final long LEAST_STORE_BYTES = GIB;

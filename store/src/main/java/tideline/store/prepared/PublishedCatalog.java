@@ -66,6 +66,10 @@ final class PublishedCatalog {
                 .toList());
     }
 
+    long fileBytes() {
+        return files.sizeBytes();
+    }
+
     /** Not while any file is being written. */
     void deleteUnusedFiles() {
         files.deleteAllBut(catalogsInUse().stream().flatMap(Catalog::extents));

@@ -145,10 +145,8 @@ public final class SnapshotPreparer implements AutoCloseable {
                 if (isSampleDue() && !policy.isEnoughOverwritten(checkpoints, sampleWithinLimit(rows), true)) {
                     discard("little is overwritten");
                 } else {
-                    builder.refresh(
-                            rows,
-                            checkpoints,
-                            flushedSince(catalog, rows.applied()).orElseThrow());
+                    List<Path> spooled = flushedSince(catalog, rows.applied()).orElseThrow();
+                    builder.refresh(rows, checkpoints, spooled);
                 }
                 return;
             }
@@ -189,7 +187,7 @@ public final class SnapshotPreparer implements AutoCloseable {
         while (true) {
             Coverage oldest = new Coverage(lineage, checkpoints.oldest().map());
             Estimate surviving = CostEstimator.estimate(rows, oldest, policy.pageBytes());
-            if (surviving.packedBytes() <= PreparationPolicy.MAX_BYTES) {
+            if (surviving.packedBytes() <= PreparationPolicy.MAX_SURVIVING_BYTES) {
                 return surviving;
             }
             checkpoints = checkpoints.withoutOldest();
@@ -202,6 +200,9 @@ public final class SnapshotPreparer implements AutoCloseable {
         }
         if (catalog.staleSteps() >= MAX_STALE_STEPS) {
             return Optional.of("writes come faster than they can be prepared");
+        }
+        if (published.fileBytes() > PreparationPolicy.MAX_FILE_BYTES) {
+            return Optional.of("they take too much of the disk");
         }
         return policy.hasRoomToGoOn(freeBytes()) ? Optional.empty() : Optional.of("the disk is nearly full");
     }

@@ -91,6 +91,6 @@ final class Pile {
             rows.startKey().raw(keys.buffer(), parts[part], parts[part + 1]);
             rows.startState().raw(states.buffer(), parts[part + 2], parts[part + 3]);
         }
-        return rows.toRun();
+        return rows.toRun((long) keyStarts[size] + stateStarts[size]);
     }
 }

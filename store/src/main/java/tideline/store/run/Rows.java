@@ -30,11 +30,11 @@ final class Rows {
     }
 
     /** Hands over the buffer, so no more may be added. */
-    Run toRun() {
+    Run toRun(long inputBytes) {
         bounds[2 * size] = out.size();
         for (int i = 0; i <= 2 * size; i++) {
             out.fixedInt(bounds[i]);
         }
-        return new Run(out.buffer(), bounds[2 * size], size);
+        return new Run(out.buffer(), bounds[2 * size], size, inputBytes);
     }
 }

@@ -27,12 +27,14 @@ public final class Run {
     private final int rowBytes;
 
     private final int size;
+    private final long inputBytes;
 
     // Readers may race on these two. At worst a filter is built late, or twice.
     private @Nullable KeyFilter filter;
     private int searches;
 
-    Run(byte[] bytes, int rowBytes, int size) {
+    Run(byte[] bytes, int rowBytes, int size, long inputBytes) {
+        this.inputBytes = inputBytes;
         this.bytes = bytes;
         this.rowBytes = rowBytes;
         this.size = size;
@@ -51,7 +53,7 @@ public final class Run {
                 rows.startState().raw(merged.bytes(), merged.stateFrom(), merged.stateSize());
             }
         }
-        return rows.toRun();
+        return rows.toRun(runs.stream().mapToLong(Run::inputBytes).sum());
     }
 
     public int size() {
@@ -67,7 +69,12 @@ public final class Run {
         return bound(2 * (until == null ? size : firstAtOrAfter(until))) - bound(2 * firstAtOrAfter(range.from()));
     }
 
-    public int rowBytes() {
+    /** Of the rows that it was made from, before those with one key were merged. */
+    public long inputBytes() {
+        return inputBytes;
+    }
+
+    int rowBytes() {
         return rowBytes;
     }
 
