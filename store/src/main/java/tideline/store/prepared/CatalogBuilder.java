@@ -53,16 +53,8 @@ final class CatalogBuilder implements AutoCloseable {
      * @param spooled hold the rows that were flushed since the catalog's checkpoint
      */
     void refresh(RowSource rows, Checkpoints checkpoints, List<Path> spooled) {
-        if (Ladder.DESIGN.equals("no-newest")) {
-            published.set(new Catalog(
-                    checkpoints.newest(), rows.highestStamp(), catalog().shards()));
-        } else if (!spooled.isEmpty()) {
+        if (!spooled.isEmpty()) {
             published.set(Workers.await(workers.supply(() -> withNewestBand(rows, checkpoints.newest(), spooled))));
-        }
-        if (Ladder.DESIGN.equals("ladder")) {
-            published.set(write(
-                    checkpoints.newest(), target -> new Ladder(lineage, files, checkpoints, target).merge(catalog())));
-            return;
         }
         if (published.hasDamage()) {
             published.findAllDamage();

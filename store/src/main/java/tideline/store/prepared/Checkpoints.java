@@ -11,7 +11,7 @@ import tideline.clock.ClockMap;
  */
 record Checkpoints(List<Checkpoint> all) {
     /** The most by which a checkpoint may be older than the next, unless none was ever taken between them. */
-    private static final double AGE_RATIO = Double.parseDouble(System.getProperty("tideline.ageRatio", "1.25"));
+    private static final double AGE_RATIO = 1.25;
 
     static Checkpoints startingAt(ClockMap map, long wallMillis) {
         return new Checkpoints(List.of(new Checkpoint(0, map, 0, wallMillis)));

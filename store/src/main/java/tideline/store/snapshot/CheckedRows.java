@@ -17,7 +17,7 @@ import tideline.store.run.Keys;
  * The rows of consecutive pages from a peer, provided that their keys are legal and ascend. It decodes a batch at a
  * time, since a page's columns would not stay in the cache while dozens of other pages took turns with it.
  */
-public final class CheckedRows extends Cursor {
+final class CheckedRows extends Cursor {
     private static final int BATCH_ROWS = 1024;
     static final int BATCH_BYTES = BATCH_ROWS * 96;
 
@@ -34,7 +34,7 @@ public final class CheckedRows extends Cursor {
     /** In the last key. A collection is checked only when it changes. */
     private int idFrom;
 
-    public CheckedRows(Iterator<PageReader> pages) {
+    CheckedRows(Iterator<PageReader> pages) {
         this.pages = pages;
     }
 
