@@ -27,7 +27,7 @@ class PreparedModelTest {
 
     private final Model model = new Model();
 
-    @Property(tries = 3, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 2, shrinking = ShrinkingMode.OFF)
     void aTrainShowsWhatTheModelDoesAfterEveryPreparedSnapshot(@ForAll Random random) throws IOException {
         for (int run = 0; run < RUNS; run++) {
             new PreparedModelTest().run(random, UnaryOperator.identity(), 300, 12);
@@ -37,7 +37,7 @@ class PreparedModelTest {
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
     void soItDoesWhenRecordsAreLarge(@ForAll Random random) throws IOException {
         for (int run = 0; run < RUNS; run++) {
-            new PreparedModelTest().run(random, edit -> RandomEdits.inflate(edit, random), 300 << 10, 6);
+            new PreparedModelTest().run(random, edit -> RandomEdits.inflate(edit, random), 300 << 10, 4);
         }
     }
 

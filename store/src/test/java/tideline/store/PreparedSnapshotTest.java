@@ -193,6 +193,16 @@ class PreparedSnapshotTest {
         requireTrainCatchesUp();
     }
 
+    @Test
+    void aRowThatIsTooLargeForTheSpoolIsReadFromTheStore() {
+        overwriteAndStep(12);
+        for (int i = 0; i < RECORDS; i += RECORDS / 4) {
+            depot.replica.write(List.of(TestReplica.put("r" + i, "n", '"' + "x".repeat(600 << 10) + '"')), 0);
+        }
+        overwriteAndStep(1);
+        requireTrainCatchesUp();
+    }
+
     private void requireTrainCatchesUp() {
         assertTrue(depot.sendTo(train));
         assertEquals(TestReplica.export(depot.replica.store), TestReplica.export(train.store));

@@ -18,7 +18,7 @@ import tideline.store.run.Keys;
  * time, since a page's columns would not stay in the cache while dozens of other pages took turns with it.
  */
 final class CheckedRows extends Cursor {
-    private static final int BATCH_ROWS = 1024;
+    static final int BATCH_ROWS = 1024;
     static final int BATCH_BYTES = BATCH_ROWS * 96;
 
     private final Iterator<PageReader> pages;

@@ -1,0 +1,114 @@
+package tideline.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.store.TestReplica.put;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tideline.clock.ClockMap;
+import tideline.store.prepared.FlushSpool;
+import tideline.store.prepared.PreparationPolicy;
+import tideline.store.prepared.PreparationSource;
+import tideline.store.prepared.SnapshotPreparer;
+import tideline.store.snapshot.RowSource;
+
+/** When a depot prepares snapshots at all. */
+class PreparationTest {
+    private static final Duration RETENTION = Duration.ofHours(6);
+    private static final String VALUE = '"' + "x".repeat(1_000) + '"';
+
+    private TestReplica depot;
+
+    @BeforeEach
+    void open(@TempDir Path root) {
+        depot = new TestReplica("depot", root, TestReplica.ORDINARY);
+    }
+
+    @AfterEach
+    void close() {
+        depot.close();
+    }
+
+    @Test
+    @Timeout(60)
+    void aFlushIsAllThatItTakesToStartAStep() throws InterruptedException {
+        depot.store.prepareSnapshots(new PreparationPolicy(RETENTION, 1, 1, 1 << 20, 1 << 20, true));
+        depot.write(List.of(put("r", "n", "1")), 0);
+        depot.store.flush();
+        PreparedSnapshot snapshot;
+        while ((snapshot = depot.store.preparedSnapshot(ClockMap.EMPTY, new byte[0])) == null) {
+            Thread.sleep(10);
+        }
+        assertEquals(depot.store.applied(), snapshot.map());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "much is overwritten,     10,  20, 7, true",
+        "little is overwritten,   190, 20, 7, false",
+        "the store is small,      10,  0,  7, false",
+        "no gap could be long,    10,  20, 1, false"
+    })
+    void pagesAreMadeOnlyWhereTheyPay(String why, int records, long storeGib, int hours, boolean isExpected) {
+        Path folder = depot.folder.resolve("prepared");
+        PreparationPolicy policy = new PreparationPolicy(RETENTION, 1, 1, 1 << 20, 1 << 20, false);
+        try (SnapshotPreparer preparer =
+                new SnapshotPreparer(folder, depot.lineage, new Pretence(storeGib << 30), policy, 0, () -> {})) {
+            depot.write(
+                    IntStream.range(0, 200)
+                            .mapToObj(i -> put("r" + i % records, "n", VALUE))
+                            .toList(),
+                    0);
+            depot.store.flush();
+            preparer.advance(Duration.ofHours(hours).toMillis());
+        }
+        assertTrue(Files.exists(folder.resolve("index")));
+        assertEquals(isExpected, Files.exists(folder.resolve("pages")), why);
+    }
+
+    /** The depot's store, passed off as one of another size. */
+    private final class Pretence implements PreparationSource {
+        private final long storedBytes;
+
+        Pretence(long storedBytes) {
+            this.storedBytes = storedBytes;
+        }
+
+        @Override
+        public ClockMap flushed() {
+            return depot.store.flushed();
+        }
+
+        @Override
+        public void spoolTo(FlushSpool spool) {}
+
+        @Override
+        public RowSource flushedRows() {
+            return (RowSource) depot.store.view();
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public long appliedBytes() {
+            return (long) depot.log.size() * VALUE.length();
+        }
+
+        @Override
+        public long storedBytes() {
+            return storedBytes;
+        }
+    }
+}

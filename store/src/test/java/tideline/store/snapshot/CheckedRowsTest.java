@@ -1,0 +1,54 @@
+package tideline.store.snapshot;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tideline.clock.ByteWriter;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
+import tideline.clock.MalformedException;
+import tideline.record.block.TextBuffer;
+import tideline.record.merge.Heads;
+import tideline.record.merge.PageReader;
+import tideline.record.merge.PageWriter;
+import tideline.store.run.Keys;
+
+class CheckedRowsTest {
+    /** The last two put the next key at the end of a batch, and at the start of one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, CheckedRows.BATCH_ROWS - 1, CheckedRows.BATCH_ROWS})
+    void aKeyIsCheckedAgainstTheOneBeforeWhereverABatchEnds(int before) {
+        String last = idOf(before - 1);
+        assertEquals(before + 1, countRows(before, Keys.of("c", last + "0")));
+        assertEquals(before + 1, countRows(before, Keys.of("cc", "!")));
+        for (byte[] wrong : List.of(
+                Keys.of("c", last), Keys.of("c", last.substring(0, 4)), Keys.of("b", last), Keys.of("c/", last))) {
+            assertThrows(MalformedException.class, () -> countRows(before, wrong));
+        }
+    }
+
+    private static String idOf(int row) {
+        return "%05d".formatted(row);
+    }
+
+    private static int countRows(int before, byte[] lastKey) {
+        Heads heads = new Heads(ClockMap.EMPTY);
+        PageWriter page = new PageWriter(heads, new ByteWriter());
+        Stream.concat(IntStream.range(0, before).mapToObj(row -> Keys.of("c", idOf(row))), Stream.of(lastKey))
+                .forEach(key -> page.add(key, 0, key.length, key, 0, 0));
+        Coverage nothing = new Coverage(new Lineage(), ClockMap.EMPTY);
+        CheckedRows rows = new CheckedRows(List.of(new PageReader(page.pack(), heads, nothing, 0, new TextBuffer()))
+                .iterator());
+        int count = 0;
+        while (rows.next()) {
+            count++;
+        }
+        return count;
+    }
+}
