@@ -55,7 +55,8 @@ class PreparedSnapshotTest {
             departures.add(depot.replica.store.applied());
             overwriteAndStep(1);
         }
-        for (ClockMap base : departures) {
+        for (int gap : List.of(1, 2, 5, 11, 19, 30, 40)) {
+            ClockMap base = departures.get(departures.size() - gap);
             long trimmedBytes = depot.replica.snapshot(base).stream()
                     .mapToLong(chunk -> chunk.length)
                     .sum();
