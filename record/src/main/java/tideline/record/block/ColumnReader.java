@@ -44,8 +44,15 @@ public final class ColumnReader implements AutoCloseable {
         return unpacker.in;
     }
 
-    public void origins(int writers, int[] writerOfRow, long[] millisOfRow) {
-        texts.origins = new Origins(writers, writerOfRow, millisOfRow, 0);
+    /** The columns that are opened from here on take their clues from {@link #startRow}. */
+    public void origins(int writers) {
+        texts.origins = new Origins(writers, new int[1], new long[1], 0, 0);
+    }
+
+    /** Says who made the row that is about to be read from the columns opened last, and when. */
+    public void startRow(int writer, long millis) {
+        texts.origins.writerOfRow()[0] = writer;
+        texts.origins.times()[0] = millis;
     }
 
     public Numbers numbers(int count) {

@@ -36,6 +36,7 @@ public final class Numbers {
     private int nextReady;
     private int unpacked;
     private int bit;
+    private final int offset;
 
     /**
      * @param source has {@link Slices#SLACK} after the column
@@ -43,6 +44,7 @@ public final class Numbers {
      */
     Numbers(byte[] source, int offset, long least, int count, int width, byte @Nullable [] buckets) {
         this.source = source;
+        this.offset = offset;
         this.bit = Byte.SIZE * offset;
         this.least = least;
         this.count = count;
@@ -50,6 +52,11 @@ public final class Numbers {
         this.buckets = buckets;
         this.ready = new long[Math.min(count, AT_A_TIME)];
         this.nextReady = ready.length;
+    }
+
+    /** Another reader of the same column, from its start. */
+    public Numbers again() {
+        return new Numbers(source, offset, least, count, width, buckets);
     }
 
     public long next() {

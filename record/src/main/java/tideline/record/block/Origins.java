@@ -5,9 +5,14 @@ package tideline.record.block;
  *
  * @param times empty if not known
  * @param timeShift how many low bits of a time are less than a millisecond
+ * @param rowMask all ones, or zero if the arrays hold only the row at hand
  */
-record Origins(int writers, int[] writerOfRow, long[] times, int timeShift) {
+record Origins(int writers, int[] writerOfRow, long[] times, int timeShift, int rowMask) {
     private static final long[] NO_TIMES = {};
+
+    Origins(int writers, int[] writerOfRow, long[] times, int timeShift) {
+        this(writers, writerOfRow, times, timeShift, -1);
+    }
 
     static Origins untimed(int writers, int[] writerOfRow) {
         return new Origins(writers, writerOfRow, NO_TIMES, 0);
@@ -27,7 +32,7 @@ record Origins(int writers, int[] writerOfRow, long[] times, int timeShift) {
     }
 
     long millis(int row) {
-        return times.length == 0 ? 0 : times[row] >>> timeShift;
+        return times.length == 0 ? 0 : times[row & rowMask] >>> timeShift;
     }
 
     /**
@@ -39,6 +44,6 @@ record Origins(int writers, int[] writerOfRow, long[] times, int timeShift) {
     }
 
     int slotOf(int row, int slots) {
-        return writerOfRow[row] & (slots - 1);
+        return writerOfRow[row & rowMask] & (slots - 1);
     }
 }

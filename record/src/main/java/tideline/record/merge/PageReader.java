@@ -7,6 +7,7 @@ import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.record.block.Block;
 import tideline.record.block.ColumnReader;
+import tideline.record.block.Numbers;
 import tideline.record.block.TextBuffer;
 import tideline.record.block.TextColumn;
 
@@ -15,7 +16,7 @@ import tideline.record.block.TextColumn;
  * that it gives could have come from a legal write. The keys are left unchecked.
  */
 public final class PageReader {
-    private static final int HEAP_BYTES_PER_ENTRY = 16;
+    private static final int HEAP_BYTES_PER_ENTRY = 8;
 
     private record Group(EntryShape shape, List<Slice> names, List<TextColumn> columns) {}
 
@@ -24,14 +25,15 @@ public final class PageReader {
     private final ColumnReader in;
     private final PageClocks clocks;
     private final TextColumn keys;
-    private final int[] entryCounts;
-    private final int[] groupNumbers;
+    private final int rows;
+    private final int entries;
+    private final Numbers entryCounts;
+    private final Numbers groupNumbers;
     private final ValueReader values;
     private final Group[] groups;
     private final Mentions mentions = new Mentions();
     private final TagColumns[] tags;
     private int row;
-    private int entry;
     private long sizeBytes;
 
     /**
@@ -45,16 +47,15 @@ public final class PageReader {
         in = new ColumnReader(packed, buffer);
         try (in) {
             clocks = PageClocks.readFrom(in.plain(), heads);
-            int rows = (int) in.plain().upTo(ColumnReader.MAX_ROWS);
-            in.origins(1, new int[rows], new long[0]);
+            rows = (int) in.plain().upTo(ColumnReader.MAX_ROWS);
+            in.origins(1);
             keys = in.texts(rows);
-            entryCounts = in.numbers(rows).allBelow(ColumnReader.MAX_ROWS);
-            long entries = Arrays.stream(entryCounts).asLongStream().sum();
-            MalformedException.unless(entries <= ColumnReader.MAX_ROWS, "a page has too many entries");
+            entryCounts = in.numbers(rows);
+            entries = countEntries();
             List<EntryShape> shapes = in.plain().list(EntryShape::readFrom);
-            groupNumbers = in.numbers((int) entries).allBelow(shapes.size());
+            groupNumbers = in.numbers(entries);
             tags = TagColumns.forEachPart(clocks, mentions);
-            Arrays.stream(tags).forEach(part -> part.readFrom(in, groupNumbers.length));
+            Arrays.stream(tags).forEach(part -> part.readFrom(in, entries));
             values = new ValueReader(in, shapes, countUses(shapes), clocks.size());
             groups = shapes.stream()
                     .map(shape -> new Group(shape, shape.names().parts(), values.columnsOf(shape)))
@@ -65,21 +66,21 @@ public final class PageReader {
 
     /** Roughly what it and its largest row can take of the heap. */
     public long heapBytes() {
-        return in.heapBytes() + (long) HEAP_BYTES_PER_ENTRY * (entryCounts.length + groupNumbers.length);
+        return in.heapBytes() + (long) HEAP_BYTES_PER_ENTRY * (rows + entries);
     }
 
     public boolean hasNext() {
-        return row < entryCounts.length;
+        return row < rows;
     }
 
     /** Appends the next row's key and then its entries, and returns the size of the key. */
     public int next(ByteWriter out) {
         in.forgetTexts();
         mentions.startRow();
-        long key = keys.next(row);
+        long key = keys.next(row++);
         out.raw(in.text(), ColumnReader.offset(key), ColumnReader.length(key));
-        for (int end = entry + entryCounts[row++]; entry < end; entry++) {
-            Group group = groups[groupNumbers[entry]];
+        for (long left = entryCounts.next(); left > 0; left--) {
+            Group group = groups[(int) groupNumbers.next()];
             if (group.shape().isRemoval()) {
                 appendRemovals(group.names(), out);
             } else {
@@ -89,9 +90,23 @@ public final class PageReader {
         return ColumnReader.length(key);
     }
 
+    /** This and {@link #countUses} also check their columns, which are not kept unpacked: many pages may be open at once. */
+    private int countEntries() {
+        Numbers counts = entryCounts.again();
+        long total = 0;
+        for (int i = 0; i < rows; i++) {
+            total += counts.below(ColumnReader.MAX_ROWS);
+        }
+        MalformedException.unless(total <= ColumnReader.MAX_ROWS, "a page has too many entries");
+        return (int) total;
+    }
+
     private int[] countUses(List<EntryShape> shapes) {
         int[] uses = new int[shapes.size()];
-        Arrays.stream(groupNumbers).forEach(number -> uses[number]++);
+        Numbers numbers = groupNumbers.again();
+        for (int entry = 0; entry < entries; entry++) {
+            uses[numbers.below(uses.length)]++;
+        }
         for (int number = 0; number < uses.length; number++) {
             Slice names = shapes.get(number).names();
             long removalsSize = shapes.get(number).isRemoval()

@@ -12,8 +12,7 @@ import tideline.record.block.TextColumn;
 /** Reads a page's {@link ValueColumns}, a version at a time. */
 final class ValueReader {
     private final byte[] text;
-    private final int[] clocks;
-    private final long[] millis;
+    private final ColumnReader in;
     private final Map<Slice, TextColumn> byName = new HashMap<>();
     private long[] values = {};
     private int valueCount;
@@ -22,17 +21,14 @@ final class ValueReader {
     /** @param uses how many entries have each shape */
     ValueReader(ColumnReader in, List<EntryShape> shapes, int[] uses, int clockCount) {
         Map<Slice, Integer> counts = new LinkedHashMap<>();
-        int versions = 0;
         for (int shape = 0; shape < uses.length; shape++) {
             for (Slice name : shapes.get(shape).namesOfValues()) {
                 counts.merge(name, uses[shape], Integer::sum);
             }
-            versions += shapes.get(shape).isRemoval() ? 0 : uses[shape];
         }
         text = in.text();
-        clocks = new int[versions];
-        millis = new long[versions];
-        in.origins(clockCount, clocks, millis);
+        this.in = in;
+        in.origins(clockCount);
         counts.forEach((name, count) -> byName.put(name, in.values(count)));
     }
 
@@ -42,8 +38,7 @@ final class ValueReader {
 
     /** Makes the next version's values, and returns how many bytes {@link #writeTo} will write. */
     int next(int clock, long stamp, List<TextColumn> columns) {
-        clocks[version] = clock;
-        millis[version] = Stamps.millis(stamp);
+        in.startRow(clock, Stamps.millis(stamp));
         valueCount = columns.size();
         values = valueCount > values.length ? new long[valueCount] : values;
         int size = 0;

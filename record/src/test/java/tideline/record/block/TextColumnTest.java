@@ -148,7 +148,7 @@ class TextColumnTest {
 
     private static List<String> unpack(byte[] packed, int count, BiFunction<ColumnReader, Integer, TextColumn> read) {
         try (ColumnReader reader = new ColumnReader(packed, new TextBuffer())) {
-            reader.origins(1, new int[count], new long[count]);
+            reader.origins(1);
             return IntStream.range(0, count)
                     .mapToLong(read.apply(reader, count)::next)
                     .mapToObj(
