@@ -40,7 +40,7 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
 
     /** For each of those. A replica that is taking a snapshot has no backlog. */
     long mergeBytes() {
-        return backlogBytes / installThreads() * 3 / 4;
+        return backlogBytes / installThreads();
     }
 
     /** What a view that will be open for long may keep on the heap. There can be dozens, each with runs of its own. */

@@ -47,7 +47,7 @@ final class CatalogBuilder implements AutoCloseable {
     }
 
     /**
-     * Adds a band to every shard. Then reads the damaged shards again, and as many of the stalest as are due and can be
+     * Adds a band to every shard. Then reads the damaged shards again, and as many others as are due and can be
      * paid for. Each of these is published as soon as it is done, since all end at the same checkpoint.
      *
      * @param spooled hold the rows that were flushed since the catalog's checkpoint

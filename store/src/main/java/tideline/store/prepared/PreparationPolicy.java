@@ -39,7 +39,7 @@ public record PreparationPolicy(
     private static final double MOST_SURVIVING_TO_GO_ON = 0.85;
 
     public static PreparationPolicy ofDepot(Duration retention) {
-        long shardBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 26, 2 * MIB, 96 * MIB);
+        long shardBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 21, 2 * MIB, 96 * MIB);
         return new PreparationPolicy(
                 retention, 0.4, 1, 4 << 20, shardBytes, Boolean.getBoolean("tideline.prepareEagerly"));
     }

@@ -4,32 +4,37 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import tideline.store.run.KeyRange;
 
 /** Neighbouring shards that are to be read from the store again, as one range. That is also how they split and join. */
 record Rescan(List<Shard> shards) {
     /**
-     * Every shard is read again within so many steps. Fewer would cost the depot more, and more would leave more of what
+     * A step reads one part in this many of the store. More would cost the depot more, and less would leave more of what
      * is sent already replaced. See journal/prepared-snapshots.md.
      */
     static final int STEPS_PER_CYCLE = 10;
 
-    /** One step's share: those that were read longest ago, and first of all any that must be. */
+    /** Even a shard that nobody writes to is read now and then, so that its bands expire and its pages' map with them. */
+    private static final int OVERDUE_STEPS = 4 * STEPS_PER_CYCLE;
+
+    /** One step's share, the most urgent first, and any more that are damaged. */
     static List<Rescan> due(Catalog catalog, long maxShardBytes, Predicate<Shard> isDamaged) {
         long stepNanos = new Rescan(catalog.shards()).scanNanos() / STEPS_PER_CYCLE;
+        ToDoubleFunction<Rescan> urgency = rescan -> rescan.has(isDamaged)
+                ? Double.POSITIVE_INFINITY
+                : rescan.urgency(catalog.through().number() - rescan.scannedAt());
         List<Rescan> all = joinSmall(catalog.shards(), maxShardBytes * 3 / 4, stepNanos / 2);
-        all.sort(Comparator.comparing((Rescan rescan) -> !rescan.has(isDamaged)).thenComparingLong(Rescan::scannedAt));
+        all.removeIf(rescan -> urgency.applyAsDouble(rescan) == 0);
+        all.sort(Comparator.comparingDouble(urgency).reversed());
         List<Rescan> due = new ArrayList<>();
         long dueNanos = 0;
         for (Rescan rescan : all) {
-            boolean isStale = rescan.scannedAt() < catalog.through().number();
-            if (rescan.has(isDamaged)
-                    || (isStale && (due.isEmpty() || dueNanos + rescan.scanNanos() / 2 < stepNanos))) {
-                due.add(rescan);
-                dueNanos += rescan.scanNanos();
-            } else {
+            if (!due.isEmpty() && dueNanos + rescan.scanNanos() / 2 >= stepNanos && !rescan.has(isDamaged)) {
                 break;
             }
+            due.add(rescan);
+            dueNanos += rescan.scanNanos();
         }
         return due;
     }
@@ -48,7 +53,16 @@ record Rescan(List<Shard> shards) {
         return shards.stream().anyMatch(test);
     }
 
-    long scannedAt() {
+    /**
+     * Only what was added since the last scan can have replaced anything. Weighing that by its age makes each shard's turn
+     * come as often as the square root of its rate of writes over its cost, which leaves the least waste for the CPU time.
+     */
+    private double urgency(long steps) {
+        long addedBytes = shards.stream().mapToLong(Shard::addedBytes).sum();
+        return steps >= OVERDUE_STEPS ? Double.MAX_VALUE : (double) addedBytes * steps / (1 + scanNanos());
+    }
+
+    private long scannedAt() {
         return shards.stream().mapToLong(Shard::scannedAt).min().orElseThrow();
     }
 

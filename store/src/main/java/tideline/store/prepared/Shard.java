@@ -47,6 +47,14 @@ record Shard(KeyRange range, Checkpoint floor, long scannedAt, long scanNanos, L
         return bands.stream().mapToLong(Band::rowBytes).sum();
     }
 
+    /** Those of its {@link #rowBytes} that were added since it was read from the store. */
+    long addedBytes() {
+        return bands.stream()
+                .filter(band -> band.packedAt().number() > scannedAt)
+                .mapToLong(Band::rowBytes)
+                .sum();
+    }
+
     Stream<Extent> extents() {
         return bands.stream().flatMap(band -> band.extents().stream());
     }

@@ -17,7 +17,7 @@ import tideline.store.snapshot.ShardMerger;
 
 /**
  * Keeps a store's prepared snapshots up to date, in steps some minutes apart. Each step takes a checkpoint, adds a band of
- * what was flushed since the last to every shard, and reads the stalest shards from the store again, which drops what
+ * what was flushed since the last to every shard, and reads some shards from the store again, which drops what
  * has been replaced. Where that would not pay, it only takes the checkpoints. Whatever goes wrong, it discards the pages
  * and starts again from the store.
  *
