@@ -19,7 +19,7 @@ Only the last of these was built. The others were rejected on paper.
 
 ## How it works
 
-- **On disk** no value is long. Entries over 128 KB go to a *blob* in 32 KB chunks, and the row gets a reference, as one more merge operand.
+- **On disk** no value is long. Entries over 256 KB go to a *blob* in 32 KB chunks, and the row gets a reference, as one more merge operand.
   `BlobCompactor` rewrites a record's blobs on a thread of its own when that frees half, or merges blobs of like size.
 - **A row can also grow by small operands**, which no flush sees. So a flush reads one row for every 512 KB that it writes, picked at random in proportion to
   bytes, and makes it whole. That needs no state and survives restarts. A hook in the merge operator would have needed both a queue and a rule for when it is full.
@@ -57,5 +57,5 @@ Real processes with the default heap, one run each, on a shared machine at a loa
   A request that needs more gets 413 and saves nothing, and the same edits pass in smaller batches or with `merge=latest`. Lifting it takes a commit that is
   streamed to the log and still shown at one instant.
 - A `keep` write to a large record makes two passes over its names, and other writes wait for that commit.
-- Rows that only ever grow through installed snapshots are never picked, and gain up to 128 KB with each.
+- Rows that only ever grow through installed snapshots are never picked, and gain up to 256 KB with each.
 - A row that `9e0b540` let grow past 16 MB is read into native memory whole, until a flush picks it and moves it to a blob.

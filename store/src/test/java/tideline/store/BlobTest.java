@@ -69,7 +69,7 @@ class BlobTest {
     @Test
     void aStoreKeepsTheOlderFormatUntilItsFirstBlob() {
         try (TestReplica replica = new TestReplica("ann", folder, TestReplica.ORDINARY)) {
-            for (List<Integer> sizeAndFormat : List.of(List.of(100_000, 1), List.of(200_000, 2), List.of(1, 2))) {
+            for (List<Integer> sizeAndFormat : List.of(List.of(100_000, 1), List.of(300_000, 2), List.of(1, 2))) {
                 patch(replica, "a", sizeAndFormat.getFirst());
                 replica.store.close();
                 inspect(disk -> assertEquals(sizeAndFormat.getLast(), disk.label()[0]));

@@ -58,7 +58,7 @@ public final class RandomEdits {
                         ? field
                         : Field.of(
                                 field.name(),
-                                '"' + (random.nextInt(1000, 9999) + " ").repeat(random.nextInt(50_000)) + '"'))
+                                '"' + (random.nextInt(1000, 9999) + " ").repeat(random.nextInt(70_000)) + '"'))
                 .toList();
         return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves());
     }

@@ -15,7 +15,7 @@ import tideline.store.run.KeyRange;
 /** The database between two ingests, shared by every thread that retains it. Its maker holds the first share. */
 public final class Edition {
     /** RocksDB tells a value's size only by copying it, and nearly every row fits one of these. */
-    private static final int BUFFER_BYTES = 160 << 10;
+    private static final int BUFFER_BYTES = 288 << 10;
 
     /** No thread waits while it has one, so there are no more than have ever read at once. */
     private static final Queue<byte[]> SPARE_BUFFERS = new ConcurrentLinkedQueue<>();

@@ -22,7 +22,7 @@ import tideline.store.run.Cursor;
 /** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to a blob. */
 public final class RowWriter implements AutoCloseable {
     /** Enough for a record that thousands of writers contend for, which is read too often to pay for a second look-up. */
-    private static final int MAX_INLINE_BYTES = 128 << 10;
+    private static final int MAX_INLINE_BYTES = 256 << 10;
 
     private final TableWriter rows;
     private final TableWriter chunks;
