@@ -20,6 +20,7 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordEdits;
+import tideline.record.merge.RecordState;
 import tideline.record.merge.Standing;
 import tideline.record.merge.StoredRecord;
 import tideline.store.work.Workers;
@@ -50,6 +51,11 @@ public final class Standings {
 
     /** Each may take some tens of megabytes for a record of very many fields. */
     private static final int MOST_READERS = Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 20), 1, 8);
+
+    /** Entries of this size take longer to merge again than their standing does to keep. */
+    private static final int COSTLY_BYTES = 2 << 10;
+
+    private record Found(Standing standing, boolean isCostly) {}
 
     /** @param step when it was last right. It has taken in every local write since. */
     private record Known(Standing standing, long step, long sizeBytes) {}
@@ -82,10 +88,12 @@ public final class Standings {
                     records.stream().map(RecordEdits::key).filter(this::recurs).collect(toSet());
             AtomicLong keptBytes = new AtomicLong();
             forEach(records, record -> {
-                Standing standing = find(record, view, writer, first.clock());
+                Found found = find(record, view, writer, first.clock());
+                Standing standing = found.standing();
                 record.takeInto(standing);
                 long bytes = standing.sizeBytes();
-                if (standing.isComplete() && recurring.contains(record.key()) && reserve(keptBytes, bytes)) {
+                boolean isWorthKeeping = found.isCostly() || recurring.contains(record.key());
+                if (isWorthKeeping && standing.isComplete() && reserve(keptBytes, bytes)) {
                     kept.put(record.key(), new Known(standing, view.step(), bytes));
                 }
             });
@@ -108,11 +116,14 @@ public final class Standings {
         Workers.await(CompletableFuture.allOf(reads));
     }
 
-    private Standing find(RecordEdits record, Records view, String writer, long clock) {
+    private Found find(RecordEdits record, Records view, String writer, long clock) {
         Known last = known.get(record.key());
-        return last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())
-                ? last.standing()
-                : record.standingIn(view.find(record.key()), lineage, writer);
+        if (last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())) {
+            return new Found(last.standing(), true);
+        }
+        StoredRecord held = view.find(record.key());
+        boolean isCostly = held instanceof RecordState state && state.bytes().length >= COSTLY_BYTES;
+        return new Found(record.standingIn(held, lineage, writer), isCostly);
     }
 
     private boolean recurs(Key key) {

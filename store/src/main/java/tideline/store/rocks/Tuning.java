@@ -21,12 +21,14 @@ final class Tuning implements AutoCloseable {
 
     Tuning() {
         int cores = Runtime.getRuntime().availableProcessors();
-        cache = new LRUCache(128 * MIB, 2);
+        // Blocks that have been hit keep most of it, against the many that one look-up reads and no other wants.
+        cache = new LRUCache(128 * MIB, 2, false, 0.7);
         filter = new BloomFilter(10);
         options = withOptionsThatJavaLacks()
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockSize(16 * KIB)
+                        // A keep write reads a block of each file that has its record. See journal/all-keep.md.
+                        .setBlockSize(8 * KIB)
                         .setBlockCache(cache)
                         .setFilterPolicy(filter))
                 .setOptimizeFiltersForHits(true)
