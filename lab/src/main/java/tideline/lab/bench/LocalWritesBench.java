@@ -19,12 +19,21 @@ final class LocalWritesBench extends Benchmark {
     @Option(names = "--clients", description = "How many send single requests, each waiting for its last answer.")
     private int clientCount = 64;
 
+    @Option(names = "--held", description = "The fleet's writes that it holds from the start, conflicts and all.")
+    private long held;
+
     private interface Call {
         void make(Clients client, BareClient socket) throws IOException, InterruptedException;
     }
 
     @Override
     void measure(Site site, Report report) throws IOException, InterruptedException {
+        if (held > 0) {
+            try (Past past = new Past(site, held)) {
+                past.logged(held);
+                past.leaveWith(Homecoming.names(1));
+            }
+        }
         ReplicaProcess depot = site.depot(Past.DEPOT);
         Train train = site.train(depot);
         train.link().heal();
