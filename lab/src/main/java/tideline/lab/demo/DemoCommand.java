@@ -1,12 +1,18 @@
 package tideline.lab.demo;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tideline.lab.fleet.Api;
 
 /** {@code tideline demo}. */
 @Command(
@@ -15,6 +21,8 @@ import picocli.CommandLine.Option;
         description =
                 "Starts two depots and three trains, takes two trains through tunnels, and checks that all converge. Takes under a minute.")
 public final class DemoCommand implements Callable<Integer> {
+    private static final String INDEX = "{\"fields\":[\"line\",\"status\",\"logged_at\"]}";
+
     @Option(names = "--stay", description = "Leave the fleet running until Ctrl-C, and print things to try.")
     boolean stay;
 
@@ -26,22 +34,41 @@ public final class DemoCommand implements Callable<Integer> {
         long seed = new SecureRandom().nextLong(1L << 48);
         Path folder = Files.createTempDirectory("tideline-demo");
         System.out.printf("Starting five replicas, each its own process, in %s (seed %d).%n", folder, seed);
-        try (Railway railway = new Railway(folder)) {
+        try (CrewSite site = new CrewSite();
+                Railway railway = new Railway(folder, site.origin())) {
             railway.start();
             boolean identical = new Journey(railway, new Traffic(railway.replicas(), seed, writesPerSecond)).make();
             if (stay) {
-                suggest(railway);
+                openToCrews(railway, site);
+                suggest(railway, site);
                 Thread.sleep(Long.MAX_VALUE);
             }
             return identical ? 0 : 1;
         }
     }
 
-    private static void suggest(Railway railway) {
+    private static void openToCrews(Railway railway, CrewSite site) throws IOException, InterruptedException {
+        Api depot = railway.replica("depot-1").api();
+        depot.send("PUT", "/v1/indexes/line-defects/open-by-line", INDEX.getBytes(UTF_8))
+                .json();
+        try (InputStream defects =
+                Objects.requireNonNull(DemoCommand.class.getResourceAsStream("line-defects.ndjson"))) {
+            depot.batch(defects.readAllBytes(), "").json();
+        }
+        for (String train : List.of("train-1", "train-2")) {
+            site.add(train, railway.replica(train).api().url(), railway.radio(train));
+        }
+    }
+
+    private static void suggest(Railway railway, CrewSite site) {
         System.out.printf(
                 """
 
-                The fleet is still running. Try these in another terminal, and press Ctrl-C here to clean up.
+                The fleet is still running, until you press Ctrl-C here. For two crews' phones, each with a tunnel, open
+
+                  %3$s/
+
+                Or try these in another terminal:
 
                   curl -X PATCH %1$s/v1/records/defects/mine -d '{"status":"open"}'
                   curl '%2$s/v1/records/defects/mine'
@@ -53,6 +80,7 @@ public final class DemoCommand implements Callable<Integer> {
                 The first goes to train-1 and the others to depot-2, whose status page is at %2$s/
                 """,
                 railway.replica("train-1").api().url(),
-                railway.replica("depot-2").api().url());
+                railway.replica("depot-2").api().url(),
+                site.origin());
     }
 }

@@ -24,11 +24,14 @@ final class Railway implements AutoCloseable {
     private static final Shape RADIO = new Shape(2, 40);
 
     private final Path folder;
+    private final String webOrigin;
     private final Map<String, ReplicaProcess> replicas = new LinkedHashMap<>();
     private final Map<String, LinkProxy> radios = new LinkedHashMap<>();
 
-    Railway(Path folder) throws IOException {
+    /** @param webOrigin the site whose pages may call the replicas */
+    Railway(Path folder, String webOrigin) throws IOException {
         this.folder = folder;
+        this.webOrigin = webOrigin;
         ReplicaSpec first = spec("depot-1", Role.DEPOT);
         ReplicaSpec second = spec("depot-2", Role.DEPOT);
         add(first, second.link());
@@ -84,6 +87,6 @@ final class Railway implements AutoCloseable {
 
     private ReplicaSpec spec(String name, Role role) {
         return ReplicaSpec.loopback(name, role, folder.resolve(name))
-                .withFlags("--log-retention", RETENTION_SECONDS + "s");
+                .withFlags("--log-retention", RETENTION_SECONDS + "s", "--allow-origin", webOrigin);
     }
 }

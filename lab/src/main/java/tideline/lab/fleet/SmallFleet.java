@@ -26,12 +26,12 @@ public final class SmallFleet implements AutoCloseable {
     private SmallFleet() throws IOException {}
 
     /** Returns once every train is current. */
-    public static SmallFleet start(int trainCount) throws IOException, InterruptedException {
+    public static SmallFleet start(int trainCount, String... trainFlags) throws IOException, InterruptedException {
         var fleet = new SmallFleet();
         try {
             fleet.depot.start();
             for (int number = 1; number <= trainCount; number++) {
-                fleet.addTrain("train-" + number);
+                fleet.addTrain("train-" + number, trainFlags);
             }
             return fleet;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -64,10 +64,11 @@ public final class SmallFleet implements AutoCloseable {
         Folders.delete(folder);
     }
 
-    private void addTrain(String name) throws IOException, InterruptedException {
+    private void addTrain(String name, String... flags) throws IOException, InterruptedException {
         LinkProxy link = LinkProxy.to(depot.spec().link());
-        var process = new ReplicaProcess(
-                ReplicaSpec.loopback(name, Role.TRAIN, folder.resolve(name)).withPeers(List.of(link.address())));
+        var process = new ReplicaProcess(ReplicaSpec.loopback(name, Role.TRAIN, folder.resolve(name))
+                .withPeers(List.of(link.address()))
+                .withFlags(flags));
         var train =
                 new Train(process, Tideline.connect(Endpoint.at(process.api().url())), link);
         trains.add(train);
