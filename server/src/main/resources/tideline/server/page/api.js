@@ -13,9 +13,15 @@ export async function get(path, parameters = {}) {
 
 /** As get, but numbers keep their spelling: resolving a conflict must not round the value that is chosen. */
 export async function getExactly(path, parameters) {
-  const keepDigits = (_, value, context) => (typeof value === "number" && context ? JSON.rawJSON(context.source) : value);
-  return JSON.parse(await call(withQuery(path, parameters)), keepDigits);
+  return parseExactly(await call(withQuery(path, parameters)));
 }
+
+export async function postExactly(path, body) {
+  return parseExactly(await call(path, { method: "POST", body: JSON.stringify(body) }, { "Content-Type": "application/json" }));
+}
+
+export const parseExactly = (text) =>
+  JSON.parse(text, (_, value, context) => (typeof value === "number" && context ? JSON.rawJSON(context.source) : value));
 
 /** Goes through the batch call, since a browser would tidy an id such as ".." out of a path. */
 export async function write(edit) {

@@ -1,8 +1,9 @@
-// The list of records: one collection's, or those with conflicts. It holds one page at a time.
+// The list of records: one collection's, a query's, or those with conflicts. It holds one page at a time.
 
 import { get, getExactly } from "./api.js";
 import { byId, element } from "./dom.js";
 import { counted } from "./format.js";
+import { isQuerying, queryPage } from "./query.js";
 import { conflictCount, showRecord } from "./record.js";
 
 const PAGE_RECORDS = 50;
@@ -18,6 +19,7 @@ export function openRecords(onlyThoseWithConflicts) {
     event.preventDefault();
     showPage();
   };
+  byId("query").ontoggle = () => (byId("prefix").disabled = isQuerying());
   byId("collection").onchange = () => showPage();
   showPage();
 }
@@ -32,7 +34,7 @@ async function showPage(after, chosen) {
 
   const rows = page.records.map((record) => row(record, () => showPage(after, record)));
   byId("record-list").replaceChildren(...rows.map((button) => element("li", {}, button)));
-  byId("record-note").textContent = page.problem ?? (rows.length ? "" : nothingFound());
+  byId("record-note").textContent = page.problem ?? [rows.length ? "" : nothingFound(), page.note].join(" ");
   byId("next-page").hidden = !page.next;
   byId("next-page").onclick = () => showPage(page.next);
 
@@ -51,7 +53,9 @@ async function fetchPage(after) {
 
   const collection = await chosenCollection();
   if (!collection) return { records: [] };
-  const page = await getExactly(`v1/records/${collection}`, { prefix: byId("prefix").value, after, limit: PAGE_RECORDS });
+  const page = isQuerying()
+    ? await queryPage(collection, after, PAGE_RECORDS)
+    : await getExactly(`v1/records/${collection}`, { prefix: byId("prefix").value, after, limit: PAGE_RECORDS });
   return { ...page, records: page.records.map((record) => ({ ...record, collection })) };
 }
 
