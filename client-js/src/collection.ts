@@ -1,6 +1,10 @@
 import { isRefusal } from "./errors.js";
+import { follow } from "./events.js";
 import { answerTo, type Http, paged, save, waiting } from "./http.js";
+import type { Page, Path, Query, Selector } from "./query.js";
+import type { components } from "./schema.js";
 import type {
+  StreamOptions,
   BatchLine,
   BatchOptions,
   Body,
@@ -13,6 +17,9 @@ import type {
 } from "./types.js";
 
 const PAGE_RECORDS = 1000;
+
+/** A live query says nothing while it runs, and one without an index may scan for minutes. */
+const LIVE_SILENCE_MILLIS = 300_000;
 
 /** The records of one collection. `T` is what you expect their bodies to be: the replica does not check it. */
 export class Collection<T extends object = Body> {
@@ -53,6 +60,34 @@ export class Collection<T extends object = Body> {
       return answerTo(this.#http.GET("/v1/records/{collection}", { params, signal }), signal);
     };
     return paged(page, options.after) as AsyncGenerator<Stored<T>, void>;
+  }
+
+  /** One page of the matches, read at one instant. Pass its `bookmark` in the same query for the next. */
+  async query(query: Query<T>, options: ReadOptions = {}): Promise<Page<T>> {
+    return (await this.#ask(query, options)) as Page<T>;
+  }
+
+  async count(selector: Selector<T> = {}, options: ReadOptions = {}): Promise<number> {
+    return ((await this.#ask({ selector, count: true }, options)) as components["schemas"]["QueryCount"]).count;
+  }
+
+  /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
+  async *live(query: Query<T>, options: StreamOptions = {}): AsyncGenerator<Page<T>, void> {
+    const params = { query: { q: JSON.stringify({ ...query, collection: this.name }) } };
+    const open = (_: unknown, signal: AbortSignal) =>
+      answerTo(this.#http.GET("/v1/query/live", { params, parseAs: "stream", signal }), signal);
+    for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
+  }
+
+  /** Defines an index for the whole fleet. Queries give the same answers before it is built, only later. */
+  async putIndex(name: string, fields: Path<T>[]): Promise<void> {
+    const params = { path: { collection: this.name, name } };
+    await answerTo(this.#http.PUT("/v1/indexes/{collection}/{name}", { params, body: { fields } }));
+  }
+
+  async deleteIndex(name: string): Promise<void> {
+    const params = { path: { collection: this.name, name } };
+    await answerTo(this.#http.DELETE("/v1/indexes/{collection}/{name}", { params }));
   }
 
   /** Sets these fields, and removes the record's others. */
@@ -106,6 +141,13 @@ export class Collection<T extends object = Body> {
       { [field]: value },
       { ...options, resolves: conflicts.map(({ tag }) => tag) },
     );
+  }
+
+  async #ask(query: Query<T> & { count?: boolean }, options: ReadOptions) {
+    const { signal } = options;
+    const body = { ...query, collection: this.name } as components["schemas"]["Query"];
+    const call = this.#http.POST("/v1/query", { params: { query: waiting(options) }, body, signal });
+    return (await answerTo(call, signal)).data;
   }
 
   /** As a batch of one, in which no id can be mistaken for part of a path. */

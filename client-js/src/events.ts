@@ -3,8 +3,6 @@
 import { NoAnswer, Refused } from "./errors.js";
 import type { StreamOptions } from "./types.js";
 
-/** A replica says something every five seconds, so a longer silence means that the connection is dead. */
-const SILENCE_MILLIS = 15_000;
 const FIRST_RETRY_MILLIS = 100;
 const LONGEST_RETRY_MILLIS = 5_000;
 
@@ -19,13 +17,20 @@ type Open = (
   signal: AbortSignal,
 ) => Promise<{ data: ReadableStream<Uint8Array<ArrayBuffer>> | null }>;
 
-/** A stream's events, over as many connections as it takes. Only a refusal that would be repeated ends it. */
-export async function* follow(open: Open, { signal, onDisconnect }: StreamOptions): AsyncGenerator<ServerEvent, void> {
+/**
+ * A stream's events, over as many connections as it takes. Only a refusal that would be repeated ends it. A connection
+ * that is silent for `silenceMillis` is taken for dead.
+ */
+export async function* follow(
+  open: Open,
+  silenceMillis: number,
+  { signal, onDisconnect }: StreamOptions,
+): AsyncGenerator<ServerEvent, void> {
   let lastEventId: string | undefined;
   let retryMillis = FIRST_RETRY_MILLIS;
   while (!signal?.aborted) {
     try {
-      for await (const fields of connection((closing) => open(lastEventId, closing), signal)) {
+      for await (const fields of connection((closing) => open(lastEventId, closing), silenceMillis, signal)) {
         retryMillis = FIRST_RETRY_MILLIS;
         // An id also comes without an event, to move a quiet feed past the writes that it was not sent.
         lastEventId = fields.get("id") ?? lastEventId;
@@ -45,12 +50,16 @@ export async function* follow(open: Open, { signal, onDisconnect }: StreamOption
 }
 
 /** The fields of each event on one connection. It ends by throwing, unless the caller leaves first. */
-async function* connection(open: (signal: AbortSignal) => ReturnType<Open>, signal?: AbortSignal) {
+async function* connection(
+  open: (signal: AbortSignal) => ReturnType<Open>,
+  silenceMillis: number,
+  signal?: AbortSignal,
+) {
   const closing = new AbortController();
   const close = () => closing.abort();
   // Only the waits are timed, so a caller that is slow to take an event does not lose its connection.
   const inTime = <T>(waiting: Promise<T>) => {
-    const timer = setTimeout(() => closing.abort(new NoAnswer("it fell silent")), SILENCE_MILLIS);
+    const timer = setTimeout(() => closing.abort(new NoAnswer("it fell silent")), silenceMillis);
     return waiting.finally(() => clearTimeout(timer));
   };
   signal?.addEventListener("abort", close);

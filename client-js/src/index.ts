@@ -2,6 +2,7 @@ export type { Collection } from "./collection.js";
 export { choices } from "./conflicts.js";
 export { NoAnswer, Refused } from "./errors.js";
 export type { Connection } from "./http.js";
+export type * from "./query.js";
 export type { components, paths } from "./schema.js";
 export { type FeedOptions, Tideline } from "./tideline.js";
 export type * from "./types.js";

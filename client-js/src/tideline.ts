@@ -1,6 +1,7 @@
 import { Collection } from "./collection.js";
 import { follow } from "./events.js";
 import { answerTo, connect, type Connection, type Http, paged, save, waiting } from "./http.js";
+import type { Index } from "./query.js";
 import type {
   BatchLine,
   BatchOptions,
@@ -12,6 +13,9 @@ import type {
   StreamOptions,
   Tag,
 } from "./types.js";
+
+/** A feed says something every five seconds. */
+const FEED_SILENCE_MILLIS = 15_000;
 
 export interface FeedOptions extends StreamOptions {
   collection?: string;
@@ -45,6 +49,11 @@ export class Tideline {
     });
   }
 
+  /** The fleet's indexes, and how far each is built on this replica. */
+  async indexes(): Promise<Index[]> {
+    return (await answerTo(this.#http.GET("/v1/indexes"))).data.indexes;
+  }
+
   async status(options: ReadOptions = {}): Promise<Status> {
     const { signal } = options;
     const { data } = await answerTo(
@@ -64,7 +73,7 @@ export class Tideline {
       const query = { collection, from: lastEventId ?? from };
       return answerTo(this.#http.GET("/v1/changes", { params: { query }, parseAs: "stream", signal }), signal);
     };
-    for await (const { name, id, data } of follow(open, options)) {
+    for await (const { name, id, data } of follow(open, FEED_SILENCE_MILLIS, options)) {
       yield { ...JSON.parse(data), type: name, eventId: id };
     }
   }

@@ -58,7 +58,8 @@ async function save(write) {
 
 function showConflicts(records) {
   // Drawing them again would take a button from under a finger.
-  if (conflictsShown === (conflictsShown = JSON.stringify(records))) return;
+  if (JSON.stringify(records) === conflictsShown) return;
+  conflictsShown = JSON.stringify(records);
   const cards = records.flatMap((record) =>
     Object.entries(record.conflicts).flatMap(([field, others]) => {
       const values = new Set([record.body[field], ...others.map((other) => other.value)]);

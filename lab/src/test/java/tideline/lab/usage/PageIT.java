@@ -116,7 +116,8 @@ class PageIT {
 
     @Test
     void theQueryBoxSelectsAndSortsAndSaysWhatIsWrongWithASelector() {
-        List.of(3, 5, 4).forEach(wear -> fleet.depot().records("rails", Json.class).patch("R" + wear, Map.of("wear", wear)));
+        List.of(3, 5, 4)
+                .forEach(wear -> fleet.depot().records("rails", Json.class).patch("R" + wear, Map.of("wear", wear)));
         browser.open(fleet.depotUrl() + "/?#records");
         browser.click("#collection option:last-child");
         browser.awaitText("#record-list", "R3");
@@ -125,7 +126,9 @@ class PageIT {
         browser.type("#sort", "wear desc");
         browser.type("#selector", "{\"wear\":{\"$gte\":4}}\n");
         browser.awaitText("#record-note", "No index fits");
-        assertEquals(List.of("R5", "R4"), browser.run("return [...document.querySelectorAll('#record-list b')].map((id) => id.textContent)"));
+        assertEquals(
+                List.of("R5", "R4"),
+                browser.run("return [...document.querySelectorAll('#record-list b')].map((id) => id.textContent)"));
         assertEquals(List.of(), browser.overflowingText());
 
         browser.type("#selector", "}\n");

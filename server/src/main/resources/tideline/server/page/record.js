@@ -7,8 +7,9 @@ const MOST_FIELDS = 500;
 
 /** Two writers who chose the same value leave nothing for a person to decide. */
 function rivalsOf(value, conflicts) {
-  const seen = new Set([JSON.stringify(value)]);
-  return conflicts.filter((conflict) => seen.size < seen.add(JSON.stringify(conflict.value)).size);
+  const byValue = new Map(conflicts.map((conflict) => [JSON.stringify(conflict.value), conflict]));
+  byValue.delete(JSON.stringify(value));
+  return [...byValue.values()];
 }
 
 /** A map, because a field may be called "constructor" or "__proto__". */

@@ -1,0 +1,40 @@
+import type { components } from "./schema.js";
+import type { Stored } from "./types.js";
+
+type Schemas = components["schemas"];
+
+export type Index = Schemas["Index"];
+
+export interface Operators<Value> {
+  $eq?: Value;
+  $ne?: Value;
+  $gt?: Value;
+  $gte?: Value;
+  $lt?: Value;
+  $lte?: Value;
+  $in?: Value[];
+  $nin?: Value[];
+  $exists?: boolean;
+}
+
+/** A field of the body, or a dotted path into one. */
+export type Path<T> = (keyof T & string) | `${keyof T & string}.${string}`;
+
+/** The subset that MongoDB and CouchDB share. Top-level fields are checked against `T`, and dotted paths are not. */
+export type Selector<T> = { [Field in keyof T]?: T[Field] | Operators<T[Field]> } & {
+  [dotted: `${string}.${string}`]: unknown;
+  $and?: Selector<T>[];
+  $or?: Selector<T>[];
+};
+
+export interface Query<T> extends Pick<Schemas["Query"], "limit" | "bookmark"> {
+  selector?: Selector<T>;
+  /** One field to an element, as in `[{ severity: "desc" }]`. Ties are in order of id. */
+  sort?: { [Field in Path<T>]?: "asc" | "desc" }[];
+  /** The only parts of each body to return. */
+  fields?: Path<T>[];
+}
+
+export interface Page<T> extends Omit<Schemas["QueryPage"], "records"> {
+  records: Stored<T>[];
+}
