@@ -3,8 +3,10 @@ package tideline.record.block;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
@@ -24,6 +26,9 @@ final class BatchBuilder {
     /** A third of the most that a reader takes, since a character of a name may take three bytes. */
     private static final int FULL_RAW_BYTES = Block.MAX_BYTES / 3;
 
+    /** A reader takes some 200 bytes for each distinct name, so a block of half a million would take 100 MB. */
+    private static final int FULL_DISTINCT_NAMES = 1 << 15;
+
     /** How many shapes a write is compared with before one is made for it to look up. */
     private static final int SHAPES_TO_TRY = 6;
 
@@ -36,6 +41,7 @@ final class BatchBuilder {
     private final List<Replaced> replaced = new ArrayList<>();
     private final List<Shape> shapes = new ArrayList<>();
     private final Map<Shape, Integer> indexOfShape = new HashMap<>();
+    private final Set<String> distinctNames = new HashSet<>();
     private int[] offsets;
     private byte[] text;
     private int size;
@@ -120,6 +126,7 @@ final class BatchBuilder {
     private boolean makeRoom(long moreRawBytes) {
         boolean fits = size < stamps.length
                 && textBytes < FULL_TEXT_BYTES
+                && distinctNames.size() < FULL_DISTINCT_NAMES
                 && rawBytes + moreRawBytes <= FULL_RAW_BYTES
                 && listedNames + moreRawBytes / Batch.FIELD_BYTES <= Names.MAX_LISTED;
         rawBytes += moreRawBytes;
@@ -186,6 +193,7 @@ final class BatchBuilder {
         return indexOfShape.computeIfAbsent(shape, _ -> {
             shapes.add(shape);
             listedNames += shape.names().size();
+            distinctNames.addAll(shape.names());
             return shapes.size() - 1;
         });
     }

@@ -70,6 +70,16 @@ class BlocksTest {
     }
 
     @Test
+    void aBlockHasFewDistinctNamesSinceEachCostsItsReaderFarMoreThanItsBytes() {
+        List<Block> blocks = assertSurvive(
+                10, i -> names(i, 20_000).map(name -> Field.of(name, "0")).toList());
+        for (List<Block> made : List.of(blocks, Blocks.join(blocks))) {
+            assertEquals(
+                    List.of(2, 2, 2, 2, 2), made.stream().map(Block::writeCount).toList());
+        }
+    }
+
+    @Test
     void aWriteThatNoReaderWouldTakeIsNeverEncoded() {
         List<Replaced> vast = List.of(
                 new Replaced(new Tag(1, 1), names(0, Names.MAX_LISTED + 1).toList(), false));
