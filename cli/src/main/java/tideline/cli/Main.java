@@ -20,6 +20,8 @@ import tideline.cli.data.ConflictsCommand;
 import tideline.cli.data.ExportCommand;
 import tideline.cli.data.GetCommand;
 import tideline.cli.data.ImportCommand;
+import tideline.cli.data.IndexCommand;
+import tideline.cli.data.QueryCommand;
 import tideline.cli.data.ScanCommand;
 import tideline.cli.data.StatusCommand;
 import tideline.cli.data.WriteCommand;
@@ -58,6 +60,8 @@ public final class Main {
             WriteCommand.Patch.class,
             WriteCommand.Delete.class,
             ScanCommand.class,
+            QueryCommand.class,
+            IndexCommand.class,
             ConflictsCommand.class,
             ImportCommand.class,
             ExportCommand.class,

@@ -40,6 +40,9 @@ final class Http implements AutoCloseable {
     /** How long a replica may stay silent, on top of any wait that it was asked for. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    /** A search without an index says nothing until it has read its whole collection. */
+    private static final Duration SCAN_PATIENCE = Duration.ofMinutes(30);
+
     /** Further calls wait for a connection. */
     private static final int MOST_CONNECTIONS = 256;
 
@@ -78,6 +81,16 @@ final class Http implements AutoCloseable {
         return exchange(request);
     }
 
+    Answer send(String method, Target target, Wait wait, Json body) {
+        var request = request(method, target, wait);
+        request.setEntity(new StringEntity(body.toString(), ContentType.APPLICATION_JSON));
+        return exchange(request);
+    }
+
+    Answer delete(Target target) {
+        return exchange(request("DELETE", target, Wait.NONE));
+    }
+
     /** Opens an answer that is too long to hold, or never ends. */
     Download stream(Target target, Wait wait, @Nullable String lastEventId) {
         var request = request("GET", target, wait);
@@ -100,7 +113,7 @@ final class Http implements AutoCloseable {
         var request = new HttpUriRequestBase(method, endpoint.url());
         request.setPath(endpoint.pathPrefix() + wait.addTo(target));
         request.setConfig(RequestConfig.custom()
-                .setResponseTimeout(Timeout.of(PATIENCE.plus(wait.timeout())))
+                .setResponseTimeout(Timeout.of(patienceFor(target).plus(wait.timeout())))
                 .setAuthenticationEnabled(false)
                 .setProtocolUpgradeEnabled(false)
                 .build());
@@ -108,6 +121,12 @@ final class Http implements AutoCloseable {
             request.setHeader("Authorization", "Bearer " + endpoint.token());
         }
         return request;
+    }
+
+    private static Duration patienceFor(Target target) {
+        return target.path().startsWith("/v1/query") || target.path().equals("/v1/conflicts")
+                ? SCAN_PATIENCE
+                : PATIENCE;
     }
 
     private Answer exchange(HttpUriRequestBase request) {

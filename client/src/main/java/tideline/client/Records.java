@@ -1,6 +1,7 @@
 package tideline.client;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +34,34 @@ public final class Records<T> {
     /** Fetches pages as the stream is read. Each page is of one instant; the whole scan is not. */
     public Stream<Stored<T>> scan(Range range) {
         return reads.scan(collection, range, type);
+    }
+
+    /** As {@link #scan}, for the records that match a query. */
+    public Stream<Stored<T>> query(Query query) {
+        return reads.query(collection, query, type);
+    }
+
+    /** How many records match, whatever the query's limit. */
+    public long count(Query query) {
+        return reads.count(collection, query);
+    }
+
+    /**
+     * The query's result, of up to 10,000 records: as it is now, and again whenever it changes. Close the stream. If the
+     * connection breaks it throws or ends, and nothing is lost by watching anew.
+     */
+    public Stream<List<Stored<T>>> watch(Query query) {
+        return reads.watch(collection, query, type);
+    }
+
+    /** Defines an index for the whole fleet. List first the fields that queries fix, then the one that they sort by. */
+    public Tag putIndex(String name, List<String> fields) {
+        Json definition = Json.of(Map.of("fields", fields));
+        return tagOf(reads.http().send("PUT", Target.of("indexes", collection, name), Wait.NONE, definition));
+    }
+
+    public Tag deleteIndex(String name) {
+        return tagOf(reads.http().delete(Target.of("indexes", collection, name)));
     }
 
     public Tag put(String id, T body) {
@@ -76,6 +105,11 @@ public final class Records<T> {
     public Tag resolve(Stored<T> seen, String field, @Nullable Object value) {
         Edit choice = Edit.patch(collection, seen.id(), Collections.singletonMap(field, value));
         return replica.write(choice.resolving(seen.conflictTags(field)));
+    }
+
+    private static Tag tagOf(Http.Answer answer) {
+        record Written(Tag tag) {}
+        return Json.read(answer.body(), Written.class).tag();
     }
 
     private Optional<Tag> attempt(Edit conditional) {

@@ -87,6 +87,12 @@ public final class Tideline implements AutoCloseable {
         return http.stream(Target.of("backup"), Wait.NONE, null);
     }
 
+    /** The fleet's indexes, and how far this replica has built each. */
+    public List<Index> indexes() {
+        record Indexes(List<Index> indexes) {}
+        return reads.read(Target.of("indexes"), Indexes.class).indexes();
+    }
+
     public Digest digest() {
         return reads.read(Target.of("digest"), Digest.class);
     }

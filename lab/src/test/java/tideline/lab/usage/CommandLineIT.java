@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,8 +19,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.cli.Main;
+import tideline.client.Edit;
 import tideline.client.Endpoint;
 import tideline.client.Json;
+import tideline.client.Query;
 import tideline.client.Range;
 import tideline.client.Records;
 import tideline.client.Tideline;
@@ -58,6 +61,33 @@ class CommandLineIT {
         assertEquals("""
                 {"collection":"assets","id":"@Gleis 3/ü","body":%s,"tag":"%s","conflicts":{},"written_at_millis":%d,"etag":%s}
                 """.formatted(body, tag, stored.writtenAtMillis(), Json.of(stored.etag())), read.out());
+    }
+
+    @Test
+    void queriesPageCountAndWatchThroughAnIndex() throws Exception {
+        record Fault(int line, int severity) {}
+        Records<Fault> faults = client.records("faults", Fault.class);
+        client.write(IntStream.range(0, 2_100)
+                .mapToObj(i -> Edit.put("faults", "f" + i, new Fault(i % 2, i)))
+                .toList());
+        assertEquals(0, exitCode(GuardedDepot.WRITE_TOKEN, "index", "put", "faults", "by-line", "line", "severity"));
+        assertEquals(List.of("line", "severity"), client.indexes().getFirst().fields());
+
+        Query worst = Query.where(Map.of("line", 1)).descending("severity");
+        assertEquals(1_050, faults.query(worst).distinct().count());
+        assertEquals(1_050, faults.count(worst));
+        assertEquals(
+                "f2099  {\"severity\":2099}\n",
+                tideline("query", "faults", "{\"line\":1}", "--sort=severity:desc", "--limit=1", "--fields=severity")
+                        .out());
+        try (var results = faults.watch(worst.atMost(1))) {
+            var each = results.iterator();
+            assertEquals("f2099", each.next().getFirst().id());
+            faults.put("worse", new Fault(1, 9_999));
+            assertEquals("worse", each.next().getFirst().id());
+        }
+        faults.deleteIndex("by-line");
+        assertEquals(List.of(), client.indexes());
     }
 
     @Test

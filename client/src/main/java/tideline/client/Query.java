@@ -1,0 +1,50 @@
+package tideline.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a collection's records are wanted, and in what order.
+ *
+ * {@snippet :
+ * Query.where(Map.of("line", 12, "severity", Map.of("$gte", 4))).descending("logged_at").atMost(50);
+ * }
+ *
+ * @param fields the only parts of each body to return, or null for all
+ */
+public record Query(
+        Json selector,
+        List<Map<String, String>> sort,
+        @Nullable List<String> fields,
+        long limit) {
+    public static final Query ALL = where(Map.of());
+
+    /** @param selector a map or {@link Json}, in the form that MongoDB and CouchDB's Mango share */
+    public static Query where(Object selector) {
+        return new Query(Json.of(selector), List.of(), null, Long.MAX_VALUE);
+    }
+
+    /** Each further field breaks the ties of those before, and the id breaks the rest. */
+    public Query ascending(String field) {
+        return thenBy(Map.of(field, "asc"));
+    }
+
+    public Query descending(String field) {
+        return thenBy(Map.of(field, "desc"));
+    }
+
+    public Query only(List<String> fields) {
+        return new Query(selector, sort, List.copyOf(fields), limit);
+    }
+
+    public Query atMost(long limit) {
+        return new Query(selector, sort, fields, limit);
+    }
+
+    private Query thenBy(Map<String, String> field) {
+        return new Query(
+                selector, Stream.concat(sort.stream(), Stream.of(field)).toList(), fields, limit);
+    }
+}
