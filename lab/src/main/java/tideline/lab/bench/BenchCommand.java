@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
             RemoteTrainBench.class,
             FlappingBench.class,
             LocalWritesBench.class,
+            QueriesBench.class,
             ResidueBench.class,
             BlocksBench.class,
             TarantoolBench.class

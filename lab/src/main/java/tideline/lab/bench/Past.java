@@ -68,6 +68,12 @@ final class Past implements AutoCloseable {
         run(site.workload().assets(), false, preload::next);
     }
 
+    /** As {@link #preload}, for every defect in place of every asset. */
+    void preloadDefects() throws IOException, InterruptedException {
+        Preload preload = Preload.ofDefects(site.workload(), lineage, history.nowMillis() - 1000);
+        run(site.workload().defects(), false, preload::next);
+    }
+
     /** Writes that are still in the log. */
     void logged(long writes) throws IOException, InterruptedException {
         run(writes, true, history::next);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -37,7 +38,7 @@ final class Bodies {
         return switch (action.kind()) {
             case READING -> assetEdit(Op.PATCH, readingId(number, wallMillis), reading(random, wallMillis));
             case PATCH_DEFECT -> defectEdit(Op.PATCH, number, List.of(status(random), severity(random)));
-            case PUT_DEFECT -> defectEdit(Op.PUT, number, defect(random));
+            case PUT_DEFECT -> defectEdit(Op.PUT, number, defect(random, wallMillis));
             case DELETE_DEFECT -> defectEdit(Op.DELETE, number, List.of());
         };
     }
@@ -45,7 +46,7 @@ final class Bodies {
     Edit asset(int number, RandomGenerator random, long wallMillis) {
         List<Field> fields = new ArrayList<>(9);
         fields.add(text("kind", KINDS.get(random.nextInt(KINDS.size()))));
-        fields.add(text("line", padded('L', random.nextInt(400), 3)));
+        fields.add(text("line", padded('L', random.nextInt(Workload.LINES), 3)));
         fields.add(degrees("lat", 47, random));
         fields.add(degrees("lon", 6, random));
         fields.add(
@@ -81,7 +82,7 @@ final class Bodies {
         Field gauge = number("gauge_um", random.nextInt(1_430_000, 1_445_001));
         Field seen = number("seen_at", wallMillis);
         return switch (shape) {
-            case RAILWAY, UUID_IDS, ALL_KEEP, APPEND_ONLY -> List.of(wear, gauge, seen);
+            case RAILWAY, UUID_IDS, ALL_KEEP, LOCATED_DEFECTS, APPEND_ONLY -> List.of(wear, gauge, seen);
             case NESTED -> List.of(Field.of("reading", nested(random, wallMillis)));
             case FLOATS -> List.of(real("wear_mm", 0, 10, random), real("gauge_mm", 1430, 1445, random), seen);
             case FREE_TEXT -> List.of(wear, gauge, seen, text("remark", words.note(random)));
@@ -96,8 +97,8 @@ final class Bodies {
                 + random.nextBoolean() + "}}}";
     }
 
-    private List<Field> defect(RandomGenerator random) {
-        return List.of(
+    private List<Field> defect(RandomGenerator random, long wallMillis) {
+        List<Field> usual = List.of(
                 text("asset", assetId(random.nextInt(assets))),
                 text("kind", KINDS.get(random.nextInt(KINDS.size()))),
                 severity(random),
@@ -106,6 +107,12 @@ final class Bodies {
                 degrees("lon", 6, random),
                 text("crew", padded('C', random.nextInt(5_000), 4)),
                 text("note", words.note(random)));
+        if (shape != RecordShape.LOCATED_DEFECTS) {
+            return usual;
+        }
+        Stream<Field> place =
+                Stream.of(number("line", random.nextInt(Workload.LINES)), number("logged_at", wallMillis));
+        return Stream.concat(usual.stream(), place).toList();
     }
 
     private String id(char letter, int number) {

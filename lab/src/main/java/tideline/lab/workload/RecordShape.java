@@ -15,6 +15,8 @@ public enum RecordShape {
     LARGE_BODIES,
     /** Readings merge by {@code keep} too. */
     ALL_KEEP,
+    /** Every defect has a line and a time of logging, for queries. */
+    LOCATED_DEFECTS,
     /** Each reading is a new record, named after its asset and its time, so little is ever overwritten. */
     APPEND_ONLY
 }

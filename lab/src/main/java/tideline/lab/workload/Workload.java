@@ -1,5 +1,6 @@
 package tideline.lab.workload;
 
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import tideline.record.Edit;
@@ -12,6 +13,7 @@ import tideline.record.Edit;
 public final class Workload {
     public static final int WRITERS = 2_400;
     public static final int WRITES_PER_SECOND = 30_000;
+    public static final int LINES = 400;
     public static final int DEFAULT_ASSETS = 10_000_000;
 
     /** A prime above any count of ids, so that multiplying by it permutes them. */
@@ -63,6 +65,13 @@ public final class Workload {
     /** The put that loads an asset before the fleet starts. */
     public Edit preloaded(int asset, long wallMillis) {
         return bodies.asset(asset, random(-1L - asset), wallMillis);
+    }
+
+    /** The put of a defect that was logged at some time in the year before. */
+    public Edit preloadedDefect(int defect, long wallMillis) {
+        RandomGenerator random = random(-1L - defect);
+        long loggedMillis = wallMillis - random.nextLong(Duration.ofDays(365).toMillis());
+        return bodies.edit(new Action(Action.Kind.PUT_DEFECT, defect), random, loggedMillis);
     }
 
     /** The id of the asset that is written most. */

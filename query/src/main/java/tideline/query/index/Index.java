@@ -7,7 +7,7 @@ import tideline.record.block.Batch;
 
 /** What one index lists, and which writes can change that. */
 sealed interface Index permits FieldIndex, ConflictIndex {
-    /** What a write may do to its record's entries, from least to most. */
+    /** What a write may do to its record's entries. */
     enum Effect {
         NONE,
         /** Nothing, if the record has entries already. */

@@ -50,6 +50,10 @@ final class IndexBatch implements AutoCloseable {
                 batch.put(recordKey, after);
             }
         });
+    }
+
+    /** Call it only between records. */
+    void commitIfLarge() {
         if (batch.getDataSize() > PART_BYTES) {
             commit();
         }

@@ -103,6 +103,7 @@ final class IndexBuilder {
         try (IndexCursor listed = files.cursor()) {
             listed.ascend(start, end, (key, before) -> {
                 batch.replace(id, key, before, target.entries().remove(key));
+                batch.commitIfLarge();
                 return true;
             });
         }

@@ -2,10 +2,13 @@ package tideline.query.index;
 
 import static java.util.stream.Collectors.toMap;
 
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
@@ -13,7 +16,6 @@ import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.query.index.Checkpoint.Build;
-import tideline.query.index.Index.Effect;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.store.View;
@@ -116,7 +118,7 @@ final class IndexUpdater {
                 restart(view);
                 save(batch);
             } else {
-                changes.records().forEach((key, effect) -> update(key, effect, view, batch));
+                changes.records().forEach((key, changed) -> update(key, changed, view, batch));
                 progress = progress.at(changes.upTo());
                 batch.commit();
             }
@@ -165,21 +167,43 @@ final class IndexUpdater {
         conflicts.noteUnseenWrites(view.highestStamp());
     }
 
-    private void update(Key key, Effect effect, View view, IndexBatch batch) {
-        List<Index> covering =
-                indexes.stream().filter(index -> index.covers(key.collection())).toList();
-        if (effect == Effect.CREATES
-                && covering.stream()
-                        .allMatch(index -> index instanceof ConflictIndex
-                                || files.get(IndexFiles.recordKey(index, key)) != null)) {
-            return;
+    /** Reads no more than it must: the indexes that a write left alone are looked at only if its record may be new. */
+    private void update(Key key, BitSet changed, View view, IndexBatch batch) {
+        var before = new IdentityHashMap<Index, byte @Nullable []>();
+        changed.stream().mapToObj(indexes::get).forEach(index -> before.put(index, entriesOf(key, index)));
+        boolean wasListed = before.entrySet().stream().anyMatch(entry -> isProof(entry.getKey(), entry.getValue()));
+        for (Index index : indexes) {
+            if (!wasListed
+                    && index instanceof FieldIndex
+                    && index.covers(key.collection())
+                    && !before.containsKey(index)) {
+                byte[] entries = entriesOf(key, index);
+                wasListed = isProof(index, entries);
+                if (!wasListed) {
+                    before.put(index, entries);
+                }
+            }
         }
-        Merged record = view.get(key);
-        for (Index index : covering) {
-            byte[] recordKey = IndexFiles.recordKey(index, key);
-            byte[] entries = record == null ? null : IndexBatch.encode(index.entriesOf(record));
-            batch.replace(index.id(), recordKey, files.get(recordKey), entries);
+        if (!before.isEmpty()) {
+            Merged record = view.get(key);
+            before.forEach((index, entries) -> batch.replace(
+                    index.id(),
+                    IndexFiles.recordKey(index, key),
+                    entries,
+                    record == null ? null : IndexBatch.encode(index.entriesOf(record))));
+            batch.commitIfLarge();
         }
+    }
+
+    /** Whether these entries prove that their record existed. An index that is being built again may have stale ones. */
+    private boolean isProof(Index index, byte @Nullable [] entries) {
+        return entries != null
+                && index instanceof FieldIndex
+                && buildOf(index.id()).isDone();
+    }
+
+    private byte @Nullable [] entriesOf(Key key, Index index) {
+        return files.get(IndexFiles.recordKey(index, key));
     }
 
     private void save(IndexBatch batch) {

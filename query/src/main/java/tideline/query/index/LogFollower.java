@@ -3,6 +3,7 @@ package tideline.query.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -31,8 +32,11 @@ final class LogFollower {
     private static final Comparator<Key> KEY_ORDER =
             Comparator.comparing(Key::collection).thenComparing(Key::id);
 
-    /** @param upTo the map that the changes lead to, which is short of the one asked for if they were many */
-    record Changes(SortedMap<Key, Effect> records, ClockMap upTo) {}
+    /**
+     * @param records for each, the indexes whose entries may have changed. The others care only if it is new.
+     * @param upTo the map that the changes lead to, which is short of the one asked for if they were many
+     */
+    record Changes(SortedMap<Key, BitSet> records, ClockMap upTo) {}
 
     private final Log log;
     private final Lineage lineage;
@@ -66,7 +70,7 @@ final class LogFollower {
         if (!held.covers(extent.oldest())) {
             return null;
         }
-        SortedMap<Key, Effect> records = new TreeMap<>(KEY_ORDER);
+        SortedMap<Key, BitSet> records = new TreeMap<>(KEY_ORDER);
         List<Spans> passed = new ArrayList<>();
         long at = Math.max(position, extent.start());
         long decoded = 0;
@@ -95,25 +99,21 @@ final class LogFollower {
         return held.covers(to) ? new Changes(records, to) : null;
     }
 
-    private static void note(Batch batch, List<Index> indexes, SortedMap<Key, Effect> records) {
-        List<List<Index>> byShape = batch.shapes().stream()
-                .map(shape -> indexes.stream()
-                        .filter(index -> index.covers(shape.collection()))
-                        .toList())
-                .toList();
+    private static void note(Batch batch, List<Index> indexes, SortedMap<Key, BitSet> records) {
         for (int row = 0; row < batch.size(); row++) {
-            Effect effect = Effect.NONE;
-            for (Index index : byShape.get(batch.shapeIndex(row))) {
-                effect = greater(effect, index.effectOf(batch, row));
-            }
-            if (effect != Effect.NONE) {
-                String id = new String(batch.text(), batch.idOffset(row), batch.idLength(row), UTF_8);
-                records.merge(new Key(batch.shape(row).collection(), id), effect, LogFollower::greater);
+            String collection = batch.shape(row).collection();
+            BitSet changed = null;
+            for (int i = 0; i < indexes.size(); i++) {
+                Effect effect =
+                        indexes.get(i).covers(collection) ? indexes.get(i).effectOf(batch, row) : Effect.NONE;
+                if (effect != Effect.NONE) {
+                    if (changed == null) {
+                        String id = new String(batch.text(), batch.idOffset(row), batch.idLength(row), UTF_8);
+                        changed = records.computeIfAbsent(new Key(collection, id), _ -> new BitSet());
+                    }
+                    changed.set(i, changed.get(i) || effect == Effect.CHANGES);
+                }
             }
         }
-    }
-
-    private static Effect greater(Effect one, Effect other) {
-        return one.compareTo(other) >= 0 ? one : other;
     }
 }
