@@ -21,25 +21,28 @@ final class GapTrial {
         CHANGE_DEPOT
     }
 
-    private static final int KILLS = 10;
-
-    /** A transfer that starts over each time is left alone after so many, or it would never end. */
-    private static final int MOST_CHANGES_OF_DEPOT = 30;
-
     private final HistoryArchive archive;
     private final Departures departures;
     private final int gapMinutes;
     private final Shape link;
     private final int depotCores;
+    private final boolean earlyFaults;
     private long undisturbedBytes;
 
-    GapTrial(HistoryArchive archive, Departures departures, int gapMinutes, Shape link, int depotCores)
+    GapTrial(
+            HistoryArchive archive,
+            Departures departures,
+            int gapMinutes,
+            Shape link,
+            int depotCores,
+            boolean earlyFaults)
             throws IOException {
         this.archive = archive;
         this.departures = departures;
         this.gapMinutes = gapMinutes;
         this.link = link;
         this.depotCores = depotCores;
+        this.earlyFaults = earlyFaults;
         this.undisturbedBytes = departures.trimmedSnapshotBytes(gapMinutes);
     }
 
@@ -54,14 +57,13 @@ final class GapTrial {
             case PLAIN -> undisturbedBytes = undisturbed(site, depot, report).linkBytes();
             case EXACT -> exact(site, depot, report);
             case KILL_TRAIN ->
-                reportTo(report, new Interruptions(site, List.of(depot), link).killTrain(KILLS, spacing()));
+                reportTo(report, interrupted(site, List.of(depot)).killTrain());
             case KILL_DEPOT ->
-                reportTo(report, new Interruptions(site, List.of(depot), link).killDepot(KILLS, spacing()));
+                reportTo(report, interrupted(site, List.of(depot)).killDepot());
             case CHANGE_DEPOT -> {
                 ReplicaProcess other = depot(
                         site, "depot-1", "--peer", ReplicaSpec.text(depot.spec().link()));
-                Interruptions moving = new Interruptions(site, List.of(depot, other), link);
-                reportTo(report, moving.changeDepot(MOST_CHANGES_OF_DEPOT, spacing()));
+                reportTo(report, interrupted(site, List.of(depot, other)).changeDepot());
             }
         }
         Agreement.check(site, report);
@@ -106,9 +108,8 @@ final class GapTrial {
         }
     }
 
-    /** The bytes between faults that spread ten of them over the transfer. */
-    private long spacing() {
-        return undisturbedBytes / (KILLS + 1);
+    private Interruptions interrupted(Site site, List<ReplicaProcess> depots) throws IOException, InterruptedException {
+        return new Interruptions(site, depots, link, new Interruptions.Spacing(undisturbedBytes, earlyFaults));
     }
 
     private ReplicaProcess depot(Site site, String name, String... flags) throws IOException {

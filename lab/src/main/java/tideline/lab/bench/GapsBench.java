@@ -36,6 +36,9 @@ final class GapsBench extends Benchmark {
     @Option(names = "--trials", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
     private List<GapTrial.Kind> trials = List.of(GapTrial.Kind.PLAIN);
 
+    @Option(names = "--early-faults", description = "Faults do not wait for a compacted transfer or snapshot to begin.")
+    private boolean earlyFaults;
+
     @Option(names = "--prepare-only", description = "Runs no trial. For use with --keep.")
     private boolean prepareOnly;
 
@@ -85,7 +88,7 @@ final class GapsBench extends Benchmark {
             Parallel.await(recording);
             for (int megabits : prepareOnly ? List.<Integer>of() : megabitsPerSecond) {
                 Shape link = new Shape(megabits * (site.workload().assets() / FULL_SIZE_ASSETS), roundTripMillis);
-                GapTrial trial = new GapTrial(archive, departures, gap, link, depotCores);
+                GapTrial trial = new GapTrial(archive, departures, gap, link, depotCores, earlyFaults);
                 for (GapTrial.Kind kind : trials) {
                     try (Site fresh = site.another()) {
                         trial.run(kind, fresh, report.appendSection("trials"));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.Shape;
@@ -13,6 +14,26 @@ import tideline.lab.workload.Workload;
 final class Interruptions {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration GIVE_UP = Duration.ofHours(1);
+    private static final int KILLS = 10;
+
+    /** A transfer that starts over each time is left alone after so many, or it would never end. */
+    private static final int MOST_CHANGES_OF_DEPOT = 30;
+
+    /**
+     * Spreads ten faults evenly over what is left of an undisturbed transfer.
+     *
+     * @param early from the first byte, and not from when the gap begins to come compacted or by snapshot
+     */
+    record Spacing(long undisturbedBytes, boolean early) {
+        boolean begins(JsonNode status) {
+            return early
+                    || status.findValuesAsText("method").stream().anyMatch(List.of("compacted", "snapshot")::contains);
+        }
+
+        long bytesAt(int fault, long beganAtBytes) {
+            return beganAtBytes + (fault + 1) * (undisturbedBytes - beganAtBytes) / (KILLS + 1);
+        }
+    }
 
     /** @param received the counters of the train's last process */
     record Outcome(int faults, double seconds, long linkBytes, JsonNode received) {}
@@ -24,12 +45,15 @@ final class Interruptions {
     private final Site site;
     private final ReplicaProcess depot;
     private final Train train;
+    private final Spacing spacing;
     private final Clients fleet;
     private Paced load;
 
     /** @param depots the train returns to the first, which takes the fleet's writes */
-    Interruptions(Site site, List<ReplicaProcess> depots, Shape link) throws IOException, InterruptedException {
+    Interruptions(Site site, List<ReplicaProcess> depots, Shape link, Spacing spacing)
+            throws IOException, InterruptedException {
         this.site = site;
+        this.spacing = spacing;
         this.depot = depots.getFirst();
         this.train = site.train(depots);
         this.fleet = new Clients(site, depot.api(), 1_000, Workload.WRITERS);
@@ -39,13 +63,13 @@ final class Interruptions {
         this.load = fleet.writeAt(site.rate());
     }
 
-    Outcome killTrain(int times, long everyBytes) throws IOException, InterruptedException {
-        return run(times, everyBytes, _ -> restart(train.replica()));
+    Outcome killTrain() throws IOException, InterruptedException {
+        return run(KILLS, _ -> restart(train.replica()));
     }
 
     /** The fleet's writes stop for as long, since a write that got no answer could not be checked. */
-    Outcome killDepot(int times, long everyBytes) throws IOException, InterruptedException {
-        return run(times, everyBytes, _ -> {
+    Outcome killDepot() throws IOException, InterruptedException {
+        return run(KILLS, _ -> {
             load.close();
             restart(depot);
             load = fleet.writeAt(site.rate());
@@ -53,8 +77,8 @@ final class Interruptions {
     }
 
     /** The train loses one depot just as it comes within reach of the other. */
-    Outcome changeDepot(int mostTimes, long everyBytes) throws IOException, InterruptedException {
-        return run(mostTimes, everyBytes, number -> {
+    Outcome changeDepot() throws IOException, InterruptedException {
+        return run(MOST_CHANGES_OF_DEPOT, number -> {
             List<LinkProxy> links = train.links();
             LinkProxy lost = links.get(number % links.size());
             lost.cut();
@@ -63,9 +87,10 @@ final class Interruptions {
         });
     }
 
-    private Outcome run(int mostFaults, long everyBytes, Fault fault) throws IOException, InterruptedException {
+    private Outcome run(int mostFaults, Fault fault) throws IOException, InterruptedException {
         Stopwatch watch = new Stopwatch();
         train.link().heal();
+        OptionalLong beganAtBytes = OptionalLong.empty();
         for (int faults = 0; ; Thread.sleep(POLL)) {
             JsonNode status = train.api().status();
             long bytes = train.linkBytes();
@@ -77,7 +102,9 @@ final class Interruptions {
             }
             WrongResult.unless(watch.seconds() < GIVE_UP.toSeconds(), "%s never became current", status);
             Progress.update("%,d bytes have crossed, with %d faults", bytes, faults);
-            if (faults < mostFaults && bytes >= (faults + 1) * everyBytes) {
+            if (beganAtBytes.isEmpty()) {
+                beganAtBytes = spacing.begins(status) ? OptionalLong.of(bytes) : beganAtBytes;
+            } else if (faults < mostFaults && bytes >= spacing.bytesAt(faults, beganAtBytes.getAsLong())) {
                 fault.strike(faults++);
             }
         }
