@@ -107,6 +107,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not read all of its store for a week. Raise its scrub-rate."
 
+      - alert: TidelineReclaimingHeldBack
+        expr: tideline_reclaim_overdue_seconds > 2 * tideline_reclaim_after_seconds
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is keeping old removals, so its store grows. See reclaiming.held_back_by in its status."
+
       - alert: TidelineClockAhead
         expr: max(tideline_stamps_ahead_seconds) > 60
         for: 5m

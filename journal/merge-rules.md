@@ -42,6 +42,8 @@ for the length of a batch (`Standing`), and that batch takes 0.2 s.
 
 ## What stays unbounded
 
+*Superseded: removals are now [reclaimed](reclaiming.md).*
+
 Removals are never dropped, since an absent replica may hold what they remove. They are bounded for each clock, and a
 restart makes a new clock, so a record gains one (about 23 bytes before compression) for each *run* of a writer that
 wrote a `keep` value to it. With 2,400 writers the hottest record was 55 KB after 3 million writes. If all of them

@@ -38,6 +38,9 @@ public final class DataFolder implements Closeable {
     /** Rises with any format inside the folder, or an older block would be taken for damage and set aside. */
     private static final String FORMAT = "2";
 
+    /** A line that folders lack if they were made by a release that never reclaimed. */
+    private static final String RECLAIMS = "reclaims=true";
+
     private static final String IDENTITY = "replica.properties";
 
     /** POSIX drops a process's lock when any of its handles on the file closes, so a second must never be opened. */
@@ -90,6 +93,12 @@ public final class DataFolder implements Closeable {
                     + "; this release reads version " + FORMAT + ", so run the release that wrote it");
         }
         return identity.getProperty("name", "");
+    }
+
+    /** False for a folder from an older release, whose fleet may have replicas that cannot take a whole snapshot. */
+    boolean reclaimsByDefault() throws IOException {
+        return Files.readAllLines(path.resolve(IDENTITY), StandardCharsets.ISO_8859_1)
+                .contains(RECLAIMS);
     }
 
     public Path log() {
@@ -149,7 +158,7 @@ public final class DataFolder implements Closeable {
 
     private void writeIdentity(String name) throws IOException {
         Path draft = path.resolve(IDENTITY + ".draft");
-        Files.writeString(draft, "format=" + FORMAT + "\nname=" + name + "\n");
+        Files.writeString(draft, "format=" + FORMAT + "\nname=" + name + "\n" + RECLAIMS + "\n");
         force(draft);
         Files.move(draft, path.resolve(IDENTITY), StandardCopyOption.ATOMIC_MOVE);
         for (Path folder = path; folder != null && Files.isWritable(folder); folder = folder.getParent()) {

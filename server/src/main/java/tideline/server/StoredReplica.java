@@ -2,6 +2,7 @@ package tideline.server;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ import tideline.store.StoreDamagedException;
 import tideline.store.prepared.PreparationPolicy;
 import tideline.sync.Replica;
 import tideline.sync.Role;
+import tideline.sync.Settings;
 import tideline.sync.Storage;
 import tideline.sync.host.Host;
 
@@ -30,6 +32,8 @@ record StoredReplica(Replica replica, Storage storage, List<ClockMap> onlyInQuar
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
     /** Enough to repair the log and then set aside both parts. A disk that needs more spoils what it is given. */
+    private static final Duration DEFAULT_RECLAIM_AFTER = Duration.ofHours(24);
+
     private static final int MOST_MENDINGS = 4;
 
     /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
@@ -83,10 +87,17 @@ record StoredReplica(Replica replica, Storage storage, List<ClockMap> onlyInQuar
             }
             var storage = new Storage(disk, lineage, log, store, quarantine.logs());
             var stored = new StoredReplica(
-                    Replica.open(config.replica(), host, storage), storage, quarantine.onlyInStores());
+                    Replica.open(settingsFor(config, folder), host, storage), storage, quarantine.onlyInStores());
             opened.keepOpen();
             return stored;
         }
+    }
+
+    private static Settings settingsFor(Config config, DataFolder folder) throws IOException {
+        Settings given = config.replica();
+        return given.reclaimAfterMillis() == Settings.NEVER && folder.reclaimsByDefault()
+                ? given.withReclaimAfter(DEFAULT_RECLAIM_AFTER.toMillis())
+                : given;
     }
 
     private static void mendLog(DataFolder folder, LogDamagedException damage) throws IOException {

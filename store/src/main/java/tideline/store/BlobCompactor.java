@@ -3,8 +3,13 @@ package tideline.store;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import tideline.clock.ByteWriter;
+import tideline.clock.Coverage;
+import tideline.clock.Horizon;
+import tideline.clock.Lineage;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
+import tideline.record.merge.RecordState;
 import tideline.record.merge.Reduction;
 import tideline.store.rocks.BlobKeys;
 import tideline.store.rocks.BlobRef;
@@ -31,8 +36,16 @@ final class BlobCompactor implements AutoCloseable {
     /** After a round that finds nothing to do it rests for so many times as long, since the next will find the same. */
     private static final int REST_FACTOR = 9;
 
+    /** A record that still exists is not rewritten for removals that are less than this part of it. */
+    private static final int RECLAIMED_SHARE = 16;
+
     @SuppressWarnings("ArrayRecordComponent")
     private record Rewrite(byte[] key, StoredRow result) {}
+
+    /** Ends a swap before anything is ingested. */
+    private static final class ChangedMeanwhile extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     private final Tiers tiers;
     private final BackgroundTask task;
@@ -59,8 +72,35 @@ final class BlobCompactor implements AutoCloseable {
         task.close();
     }
 
+    /**
+     * Rewrites a large record without the removals that some writes made, if they are a fair share of it. Never during
+     * a round, which could otherwise put back a value that it had read before the removal came.
+     */
+    synchronized void reclaim(byte[] key, Horizon removers, Lineage lineage) {
+        Contents.Disk before = tiers.retain().disk();
+        try (Staging staging = tiers.stage()) {
+            StoredRow read = before.rows().row(key);
+            LargeRecord record = new LargeRecord(read.sources(key, before.rows()));
+            long removalBytes = record.removalBytes(removers);
+            if (removalBytes == 0
+                    || (RECLAIMED_SHARE * removalBytes < record.sizeBytes()
+                            && record.visible(Keys.parse(key, 0, key.length)) != null)) {
+                return;
+            }
+            List<StoredRow> result = new ArrayList<>();
+            staging.write(out -> result.add(out.store(key, record.reclaim(removers))));
+            Horizon wasRead = new Horizon(new Coverage(lineage, before.flushed().map()));
+            tiers.replaceRows(
+                    staging, (now, out) -> swapReclaimed(key, read, result.getFirst(), now.row(key), wasRead, out));
+        } catch (RowBuffers.TooLargeException | ChangedMeanwhile _) {
+            // It keeps its removals until the next sweep.
+        } finally {
+            before.rows().release();
+        }
+    }
+
     /** Goes on from where the last round ended. */
-    private void runRound() {
+    private synchronized void runRound() {
         long startNanos = System.nanoTime();
         if (!tiers.hasBlobs() || restUntilNanos - startNanos > 0) {
             return;
@@ -113,6 +153,22 @@ final class BlobCompactor implements AutoCloseable {
     /** Whether no blob has much more than half of the bytes. */
     private static boolean isFragmented(LargeRecord record) {
         return record.sources().stream().allMatch(source -> 3 * source.sizeBytes() <= 2 * record.sizeBytes());
+    }
+
+    /** As {@link #swap}, except that nothing that was read may come back, since its removal may be gone. */
+    private static void swapReclaimed(
+            byte[] key, StoredRow read, StoredRow result, StoredRow current, Horizon wasRead, RowWriter out) {
+        if (!new HashSet<>(current.blobs()).equals(new HashSet<>(read.blobs()))) {
+            throw new ChangedMeanwhile();
+        }
+        ByteWriter entries = new ByteWriter().raw(result.entries().duplicate());
+        if (!current.entries().equals(read.entries())) {
+            new LargeRecord(List.of(EntrySource.of(current.entries())))
+                    .reduceLacking(wasRead)
+                    .appendAll(entries);
+        }
+        out.put(key, result.blobs(), new RecordState(entries.toBytes()));
+        out.deleteBlobs(key, read.blobs());
     }
 
     /** Puts the result in the place of what it was made from, and keeps all that the row has gained since. */

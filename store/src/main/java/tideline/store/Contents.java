@@ -95,6 +95,11 @@ record Contents(Disk disk, List<Layer> flushing, List<Layer> fresh, Applied appl
         return new Contents(new Disk(rows, disk.flushed(), disk.step()), flushing, fresh, applied, step);
     }
 
+    Contents afterRelabel(Edition rows, Reclamation reclamation) {
+        Disk relabelled = new Disk(rows, disk.flushed().with(reclamation), disk.step());
+        return new Contents(relabelled, flushing, fresh, applied.with(reclamation), step);
+    }
+
     private static long bytesOf(List<Layer> layers) {
         long bytes = 0;
         for (Layer layer : layers) {

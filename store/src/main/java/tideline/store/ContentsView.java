@@ -85,6 +85,11 @@ final class ContentsView implements RowSource, Standings.Records {
     }
 
     @Override
+    public ClockMap reclaimed() {
+        return contents.applied().reclamation().map();
+    }
+
+    @Override
     public List<KeyRange> ranges(long bytes) {
         return KeyRange.between(disk.cuts(bytes));
     }

@@ -23,6 +23,7 @@ import tideline.store.run.Fold;
 import tideline.store.snapshot.ChunkMaker;
 import tideline.store.snapshot.CostEstimator;
 import tideline.store.snapshot.CostEstimator.Estimate;
+import tideline.store.snapshot.RowSource;
 import tideline.store.snapshot.SnapshotStager;
 import tideline.store.work.Workers;
 
@@ -40,6 +41,7 @@ public final class RocksStore implements Store {
     private final Tiers tiers;
     private final BackgroundTask flusher;
     private final BlobCompactor blobs;
+    private final Sweeper sweeper;
     private final Path preparedFolder;
     private volatile @Nullable Preparation preparation;
 
@@ -54,6 +56,7 @@ public final class RocksStore implements Store {
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
         this.blobs = new BlobCompactor(tiers);
+        this.sweeper = new Sweeper(tiers, lineage, blobs);
         this.flusher = new BackgroundTask("store-flush", this::flush);
     }
 
@@ -138,25 +141,31 @@ public final class RocksStore implements Store {
 
     @Override
     public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
-        return new ChunkMaker(
-                openLastingView(), new Coverage(lineage, base), fromKey, budget.pageBytes(), budget.snapshotThreads());
+        return new ChunkMaker(openLastingView(), lineage, base, fromKey, budget.pageBytes(), budget.snapshotThreads());
     }
 
     @Override
-    public SnapshotInstaller stageSnapshot() {
-        Staging staging = tiers.stage();
-        return new SnapshotStager(
-                lineage,
-                staging,
-                budget.installThreads(),
-                budget.mergeBytes(),
-                (map, stamp) -> tiers.install(staging, new Applied(map, stamp)));
+    public SnapshotInstaller stageSnapshot(ClockMap held) {
+        var limits = new SnapshotStager.Limits(budget.installThreads(), budget.mergeBytes());
+        return new SnapshotStager(lineage, held, tiers.stage(), limits, new SnapshotStager.Target() {
+            @Override
+            public RowSource view() {
+                return openView();
+            }
+
+            @Override
+            public void install(Staging staging, ClockMap map, long highestStamp, ClockMap reclaimed) {
+                tiers.install(staging, new Applied(map, highestStamp, new Reclamation(reclaimed, false)));
+                sweeper.request();
+            }
+        });
     }
 
     @Override
     public SnapshotCost estimateSnapshot(ClockMap base) {
         try (ContentsView view = openView()) {
-            Estimate estimate = CostEstimator.estimate(view, new Coverage(lineage, base), budget.pageBytes());
+            Estimate estimate = CostEstimator.estimate(
+                    view, new Coverage(lineage, coversReclaimed(base) ? base : ClockMap.EMPTY), budget.pageBytes());
             return new SnapshotCost(
                     estimate.packedBytes(), NANOSECONDS.toMillis(estimate.workNanos() / budget.snapshotThreads()));
         }
@@ -164,7 +173,30 @@ public final class RocksStore implements Store {
 
     @Override
     public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
-        return preparation instanceof Preparation started ? started.preparer().open(base, fromKey) : null;
+        PreparedSnapshot prepared =
+                preparation instanceof Preparation started ? started.preparer().open(base, fromKey) : null;
+        // Asked afterwards, when the map covers whatever had been swept at the time of any scan that it was made from.
+        if (prepared != null && !coversReclaimed(base)) {
+            prepared.close();
+            return null;
+        }
+        return prepared;
+    }
+
+    @Override
+    public ClockMap reclaimed() {
+        return tiers.contents().applied().reclamation().map();
+    }
+
+    @Override
+    public void reclaim(ClockMap map) {
+        tiers.relabel(now -> now.raisedTo(map, lineage));
+        sweeper.request();
+    }
+
+    /** Blocks until the removals that have been {@linkplain #reclaim reclaimed} are gone. */
+    public void sweep() {
+        sweeper.sweep();
     }
 
     /** Keeps snapshots prepared from now on, in the background. Call it once, before anything is applied. */
@@ -191,9 +223,14 @@ public final class RocksStore implements Store {
             started.close();
         }
         flusher.close();
+        sweeper.close();
         blobs.close();
         tiers.close();
         workers.close();
+    }
+
+    private boolean coversReclaimed(ClockMap base) {
+        return new Coverage(lineage, base).covers(reclaimed());
     }
 
     private ContentsView openView() {
@@ -227,6 +264,7 @@ public final class RocksStore implements Store {
     private void makeRoom(long limitBytes) {
         flusher.requireHealthy();
         blobs.requireHealthy();
+        sweeper.requireHealthy();
         tiers.flushWhileAbove(limitBytes);
     }
 

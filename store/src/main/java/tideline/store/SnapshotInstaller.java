@@ -25,7 +25,17 @@ public interface SnapshotInstaller extends AutoCloseable {
      */
     void add(byte[] chunk);
 
-    /** Stages verified blocks. May block. */
+    /**
+     * The reclaimed map of the latest snapshot's source, if the store was below it; otherwise empty. Such a snapshot is
+     * <em>joined</em>: compared with the store's rows as its chunks come, to find the values that were removed. That
+     * misses any value of this map that is staged from an earlier pass, or that the store gains before the install.
+     */
+    ClockMap joinedBelow();
+
+    /** Passes on the {@link SnapshotChunk#completeBefore} of the chunk just added. The next snapshot starts there. */
+    void reach(byte[] key);
+
+    /** Stages blocks, without any write that the store has. Bad ones fail a later call. May block. */
     void addWrites(List<Block> blocks);
 
     /**

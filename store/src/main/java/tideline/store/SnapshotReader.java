@@ -8,6 +8,9 @@ public interface SnapshotReader extends AutoCloseable {
     /** The applied map at that instant. */
     ClockMap map();
 
+    /** What it leaves out: the base that was asked for, or nothing if that did not cover the reclaimed map. */
+    ClockMap base();
+
     /** The next chunk, or null after the last. May block. */
     @Nullable
     SnapshotChunk nextChunk();

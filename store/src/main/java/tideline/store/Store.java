@@ -78,7 +78,8 @@ public interface Store extends AutoCloseable {
     void flush();
 
     /**
-     * Starts a snapshot that leaves out whatever {@code base} covers. From any thread.
+     * Starts a snapshot that leaves out whatever {@code base} covers. If that is below the reclaimed map, the removals
+     * that its holder lacks may be gone, so the snapshot is whole, and its receiver works them out. From any thread.
      *
      * @param fromKey empty, or the {@link SnapshotChunk#completeBefore} that an earlier snapshot had reached, which may
      *     have been another replica's
@@ -89,8 +90,27 @@ public interface Store extends AutoCloseable {
         return readSnapshot(base, new byte[0]);
     }
 
-    /** Starts to receive snapshots. Only one installer is open at a time. From any thread. */
-    SnapshotInstaller stageSnapshot();
+    /**
+     * Starts to receive snapshots. Only one installer is open at a time. From any thread.
+     *
+     * @param held what was applied when the transfer began, perhaps before a restart. Until it ends, nothing beyond that
+     *     may be {@linkplain #reclaim reclaimed}
+     */
+    SnapshotInstaller stageSnapshot(ClockMap held);
+
+    default SnapshotInstaller stageSnapshot() {
+        return stageSnapshot(applied());
+    }
+
+    /** The removals that these writes made may be gone. It never goes back. From any thread, without blocking. */
+    ClockMap reclaimed();
+
+    /**
+     * Raises the reclaimed map, durably. The removals are then dropped in the background. From any thread; may block.
+     *
+     * @param map one that the store has applied, at some instant, so that it covers whatever its writes removed
+     */
+    void reclaim(ClockMap map);
 
     /** What {@link #readSnapshot} would cost, from a sample. Blocks for some tenths of a second. From any thread. */
     SnapshotCost estimateSnapshot(ClockMap base);

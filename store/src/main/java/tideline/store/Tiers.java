@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
@@ -155,8 +156,37 @@ final class Tiers implements AutoCloseable {
         whileIngesting(() -> {
             Contents.Disk disk = contents().disk();
             staging.write(out -> write.accept(disk.rows(), out));
-            ingest(staging, disk.flushed(), Contents::afterRewrite);
+            if (!staging.isEmpty()) {
+                ingest(staging, disk.flushed(), Contents::afterRewrite);
+            }
         });
+    }
+
+    /** Changes how far removals are reclaimed, durably. The runs go first, as the sweeper sees only the disk. */
+    void relabel(UnaryOperator<Reclamation> change) {
+        whileIngesting(() -> {
+            flushRuns();
+            Applied flushed = contents().disk().flushed();
+            Reclamation changed = change.apply(flushed.reclamation());
+            try (Staging nothing = database.stage()) {
+                ingest(nothing, flushed.with(changed), (now, rows) -> now.afterRelabel(rows, changed));
+            }
+        });
+    }
+
+    /** Lends the rows on disk as they are now. */
+    <T> T readDisk(Function<Edition, T> reader) {
+        Edition disk = retain().disk().rows();
+        try {
+            return reader.apply(disk);
+        } finally {
+            disk.release();
+        }
+    }
+
+    /** Blocks until a range's replaced and deleted rows are gone from the files. Flushes go on meanwhile. */
+    void compact(KeyRange range) {
+        database.compact(range);
     }
 
     /** Waits for an ingest that is under way, and drops the runs. */

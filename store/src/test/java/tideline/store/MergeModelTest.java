@@ -30,6 +30,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
+import tideline.record.merge.LostRemovals;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
 import tideline.record.merge.Reduction;
@@ -45,6 +46,12 @@ class MergeModelTest {
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void soTheyDoWhenEveryRecordIsReadInPassesAndOnlyPartlyReduced(@ForAll Random random) {
         new History(random, true).run();
+    }
+
+    /** The model never forgets a removal. */
+    @Property(tries = 1_000, shrinking = ShrinkingMode.OFF)
+    void soTheyDoWhenReplicasReclaimRemovalsAtAnyTime(@ForAll Random random) {
+        new History(random, random.nextInt(4) == 0).reclaiming().run();
     }
 
     @Example
@@ -84,10 +91,16 @@ class MergeModelTest {
         private final boolean isLarge;
         private final Model model = new Model();
         private final Lineage lineage = new Lineage();
+        private boolean reclaims;
 
         History(Random random, boolean isLarge) {
             this.isLarge = isLarge;
             this.random = random;
+        }
+
+        History reclaiming() {
+            reclaims = true;
+            return this;
         }
 
         /** Returns one of the replicas. */
@@ -97,10 +110,12 @@ class MergeModelTest {
             for (int step = 0; step < 60; step++) {
                 Replica replica = replicas.get(random.nextInt(replicas.size()));
                 Replica peer = replicas.get(random.nextInt(replicas.size()));
-                switch (random.nextInt(10)) {
+                switch (random.nextInt(reclaims ? 13 : 10)) {
                     case 0 -> replica.restart();
                     case 1, 2 -> replica.takeDelta(peer);
                     case 3 -> replica.takeSnapshot(peer);
+                    case 10 -> replica.takeSnapshot(peer);
+                    case 11, 12 -> replica.reclaim();
                     default -> replica.write();
                 }
                 for (Key key : RandomEdits.KEYS) {
@@ -119,6 +134,7 @@ class MergeModelTest {
             private final Set<Tag> held = new HashSet<>();
             private final Map<Key, RecordState> states = new HashMap<>();
             private Tag next;
+            private ClockMap reclaimed = ClockMap.EMPTY;
 
             Replica(String name) {
                 this.name = name;
@@ -155,8 +171,40 @@ class MergeModelTest {
 
             void takeSnapshot(Replica source) {
                 Coverage base = new Coverage(lineage, ClockMap.of(held));
-                Map.copyOf(source.states).forEach((key, state) -> merge(key, lacking(state, base)));
+                if (base.covers(source.reclaimed)) {
+                    Map.copyOf(source.states).forEach((key, state) -> merge(key, lacking(state, base)));
+                } else {
+                    RandomEdits.KEYS.forEach(key -> join(key, source, base));
+                    reclaimed = reclaimed.join(source.reclaimed, lineage);
+                }
                 missingFrom(source).forEach(this::note);
+            }
+
+            /** Up to some earlier point of the log, and only for some of the records, as a sweep that is under way. */
+            void reclaim() {
+                List<Write> earlier = log.subList(0, random.nextInt(log.size() + 1));
+                reclaimed = reclaimed.join(
+                        ClockMap.of(earlier.stream().map(Write::tag).toList()), lineage);
+                Coverage removers = new Coverage(lineage, reclaimed);
+                states.replaceAll((key, state) -> {
+                    if (random.nextInt(4) == 0) {
+                        return state;
+                    }
+                    return isLarge
+                            ? all(large(state, random.nextInt(2_000)).reclaim(new Horizon(removers)))
+                            : state.reclaiming(removers);
+                });
+            }
+
+            private void join(Key key, Replica source, Coverage base) {
+                merge(key, source.state(key).lacking(base));
+                List<byte[]> lost = new ArrayList<>();
+                LostRemovals.find(
+                        stored(key),
+                        source.stored(key),
+                        new Horizon(new Coverage(lineage, source.reclaimed)),
+                        lost::add);
+                lost.forEach(removal -> merge(key, new RecordState(removal)));
             }
 
             RecordState state(Key key) {
@@ -172,7 +220,7 @@ class MergeModelTest {
                     return state.lacking(base);
                 }
                 // A whole snapshot brings second copies of versions, each with a different part of it left.
-                return random.nextBoolean()
+                return !reclaims && random.nextBoolean()
                         ? state
                         : all(large(state, random.nextInt(2_000)).reduceLacking(new Horizon(base)));
             }

@@ -28,15 +28,27 @@ import tideline.record.Write;
 class StoreModelTest {
     @Property(tries = 12, shrinking = ShrinkingMode.OFF)
     void everyStoreShowsWhatTheModelDoesAfterEveryStep(@ForAll Random random) throws IOException {
-        run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES);
+        run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES, false);
+    }
+
+    /** The model never forgets a removal. */
+    @Property(tries = 8, shrinking = ShrinkingMode.OFF)
+    void soItDoesWhenStoresReclaimRemovalsAtAnyTime(@ForAll Random random) throws IOException {
+        run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES, true);
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
     void soItDoesWhenRecordsGoInAndOutOfBlobs(@ForAll Random random) throws IOException {
-        run(random, edit -> RandomEdits.inflate(edit, random), new Budget(1 << 30, 1 << 30, 300 << 10));
+        run(random, edit -> RandomEdits.inflate(edit, random), new Budget(1 << 30, 1 << 30, 300 << 10), false);
     }
 
-    private static void run(Random random, UnaryOperator<Edit> shape, Budget budget) throws IOException {
+    @Property(tries = 1, shrinking = ShrinkingMode.OFF)
+    void soItDoesWhenRecordsInBlobsAreReclaimed(@ForAll Random random) throws IOException {
+        run(random, edit -> RandomEdits.inflate(edit, random), new Budget(1 << 30, 1 << 30, 300 << 10), true);
+    }
+
+    private static void run(Random random, UnaryOperator<Edit> shape, Budget budget, boolean reclaims)
+            throws IOException {
         Path folder = Files.createTempDirectory("store-model");
         Model model = new Model();
         List<TestReplica> replicas = new ArrayList<>();
@@ -49,6 +61,12 @@ class StoreModelTest {
             for (int step = 0; step < 200; step++) {
                 TestReplica replica = replicas.get(random.nextInt(replicas.size()));
                 step(random, shape, model, replica, replicas.get(random.nextInt(replicas.size())));
+                if (reclaims && random.nextInt(8) == 0) {
+                    replica.store.reclaim(replica.store.applied());
+                    if (random.nextBoolean()) {
+                        replica.store.sweep();
+                    }
+                }
                 check(model, replica);
             }
         } finally {

@@ -145,10 +145,19 @@ final class TestReplica implements AutoCloseable {
         List<Write> missing = missingFrom(source);
         try (SnapshotInstaller installer = store.stageSnapshot()) {
             installer.begin(source.store.applied());
-            source.snapshot(base).forEach(installer::add);
+            stage(source.snapshot(base, new byte[0]), installer);
             installer.install(source.store.applied());
         }
         log.addAll(missing);
+    }
+
+    static void stage(List<SnapshotChunk> chunks, SnapshotInstaller installer) {
+        for (SnapshotChunk chunk : chunks) {
+            installer.add(chunk.bytes());
+            if (chunk.completeBefore() != null) {
+                installer.reach(chunk.completeBefore());
+            }
+        }
     }
 
     /** Loses all that was not flushed, and replays the log. */

@@ -1,6 +1,7 @@
 package tideline.sync;
 
 import tideline.clock.Verdict;
+import tideline.sync.staging.Failure;
 import tideline.sync.wire.KeyInterval;
 import tideline.sync.wire.Plan;
 
@@ -36,6 +37,14 @@ public sealed interface Event {
 
     /** @param compacted whether a log could have given a delta instead */
     record SnapshotInstalled(boolean compacted) implements Event {}
+
+    /** The snapshot just installed was whole, since its source had reclaimed removals that this replica never had. */
+    record SnapshotJoined() implements Event {}
+
+    record TransferDiscarded(Failure cause) implements Event {}
+
+    /** Removals older than this will be dropped. */
+    record Reclaimed(long ageMillis) implements Event {}
 
     /** A busy depot sent this train on to another. */
     record SentOn(String peer) implements Event {}
@@ -86,6 +95,9 @@ public sealed interface Event {
             case InstallBegun(var compacted) -> compacted ? "installing a compacted transfer" : "installing a snapshot";
             case SnapshotInstalled(var compacted) ->
                 compacted ? "installed a compacted transfer" : "installed a snapshot";
+            case SnapshotJoined() -> "that snapshot was whole: this replica was behind by more than --reclaim-after";
+            case TransferDiscarded(var cause) -> "a half-received snapshot was thrown away: " + cause.reason();
+            case Reclaimed(var millis) -> "reclaiming the removals of more than %d s ago".formatted(millis / 1000);
             case SentOn(var peer) -> peer + " is busy, so trying another depot";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";

@@ -30,6 +30,7 @@ import tideline.sync.local.Waiters;
 import tideline.sync.receive.Installation;
 import tideline.sync.receive.Sink;
 import tideline.sync.receive.Turn;
+import tideline.sync.reclaim.Reclaimer;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.send.Source;
 
@@ -58,6 +59,7 @@ public final class Replica {
     private final Standing standing;
     private final MemoKeeper memoKeeper;
     private final Scrubber scrubber;
+    private final Reclaimer reclaimer;
     private final Links links;
     private boolean running;
     private boolean settling;
@@ -80,12 +82,14 @@ public final class Replica {
         memoKeeper = new MemoKeeper(context, memo, this::memo);
         readable = new Held(storage.lineage(), shown::map);
         Held logged = new Held(storage.lineage(), context::newest);
+        reclaimer = new Reclaimer(context);
         scrubber = new Scrubber(context, source.upkeep());
         links = new Links(
                 new Parts(context, host.random().nextLong(), fleet, source, sink, logged, readable),
                 standing,
                 memoKeeper,
-                scrubber);
+                scrubber,
+                reclaimer);
         settledMillis = context.nowMillis();
     }
 
@@ -169,6 +173,7 @@ public final class Replica {
                         extent.sizeBytes(),
                         ageSeconds,
                         source.leases().all().size()),
+                reclaimer.describe(),
                 scrubber.describe(),
                 links.describe(),
                 links.describeAbsent());
@@ -192,6 +197,8 @@ public final class Replica {
             source.snapshots().tick(sink.committer().isDiskFull());
             sink.installation().tick(sink.turn());
             salvager.tick(!standing.awaitsDepot());
+            reclaimer.tick(
+                    sink.installation().hasNothingStaged() && !sink.turn().isTaken());
             scrubber.tick(state(), links);
             settle();
             memoKeeper.saveIfDue();

@@ -10,6 +10,7 @@ import tideline.sync.wire.Versions;
  * @param address where it listens for links, if it does
  * @param peers addresses of depots, in order of preference
  * @param fleet the fleet's name, if an operator gave one
+ * @param reclaimAfterMillis how long removals are kept, or {@link #NEVER}
  * @param linkVersion the newest version of the protocol that it offers. The simulator lowers it, to play an old release.
  * @param minPeerVersion a peer that speaks only older versions is sent no writes, though its own are taken
  */
@@ -20,9 +21,12 @@ public record Settings(
         List<String> peers,
         @Nullable String fleet,
         CatchUpMode catchUp,
+        long reclaimAfterMillis,
         Tuning tuning,
         int linkVersion,
         int minPeerVersion) {
+    public static final long NEVER = 0;
+
     public Settings(String name, Role role, @Nullable String address, List<String> peers, @Nullable String fleet) {
         this(
                 name,
@@ -31,24 +35,33 @@ public record Settings(
                 peers,
                 fleet,
                 CatchUpMode.defaultFor(role),
+                NEVER,
                 Tuning.DEFAULT,
                 Versions.NEWEST,
                 Versions.OLDEST);
     }
 
     public Settings withCatchUp(CatchUpMode mode) {
-        return new Settings(name, role, address, peers, fleet, mode, tuning, linkVersion, minPeerVersion);
+        return new Settings(
+                name, role, address, peers, fleet, mode, reclaimAfterMillis, tuning, linkVersion, minPeerVersion);
+    }
+
+    public Settings withReclaimAfter(long millis) {
+        return new Settings(name, role, address, peers, fleet, catchUp, millis, tuning, linkVersion, minPeerVersion);
     }
 
     public Settings withTuning(Tuning other) {
-        return new Settings(name, role, address, peers, fleet, catchUp, other, linkVersion, minPeerVersion);
+        return new Settings(
+                name, role, address, peers, fleet, catchUp, reclaimAfterMillis, other, linkVersion, minPeerVersion);
     }
 
     public Settings withLinkVersion(int version) {
-        return new Settings(name, role, address, peers, fleet, catchUp, tuning, version, minPeerVersion);
+        return new Settings(
+                name, role, address, peers, fleet, catchUp, reclaimAfterMillis, tuning, version, minPeerVersion);
     }
 
     public Settings withMinPeerVersion(int version) {
-        return new Settings(name, role, address, peers, fleet, catchUp, tuning, linkVersion, version);
+        return new Settings(
+                name, role, address, peers, fleet, catchUp, reclaimAfterMillis, tuning, linkVersion, version);
     }
 }

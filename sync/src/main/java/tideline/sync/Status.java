@@ -30,6 +30,7 @@ public record Status(
         Received received,
         Sent sent,
         LogSize log,
+        Reclaiming reclaiming,
         Scrub scrub,
         List<Link> links,
         List<Absent> absent) {
@@ -45,6 +46,16 @@ public record Status(
     /** Totals for this process. */
     public record Sent(
             long deltas, long snapshots, long resumedSnapshots, long brokenLeases, long writes, long bytes) {}
+
+    /**
+     * @param afterSeconds how long removals are kept, or null if for ever
+     * @param overdueSeconds how much longer than that the oldest have been kept, to within a quarter of it
+     * @param heldBackBy why, in words
+     */
+    public record Reclaiming(
+            @Nullable Long afterSeconds,
+            long overdueSeconds,
+            @Nullable String heldBackBy) {}
 
     public record LogSize(long writes, long bytes, long oldestAgeSeconds, int leases) {}
 

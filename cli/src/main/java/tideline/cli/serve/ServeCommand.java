@@ -39,7 +39,7 @@ import tideline.sync.wire.Versions;
                 + " that from the config file. With neither --tls nor --insecure, only loopback addresses are used.")
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options
 public final class ServeCommand implements Callable<Integer> {
-    private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
+    private static final Duration MIN_PERIOD = Duration.ofSeconds(10);
 
     @Spec
     CommandSpec command;
@@ -92,6 +92,14 @@ public final class ServeCommand implements Callable<Integer> {
 
     @Option(names = "--scrub-rate", paramLabel = "SIZE", description = "Read each second to find rot (default: 2M).")
     String scrubRate = "2M";
+
+    @Option(
+            names = "--reclaim-after",
+            paramLabel = "TIME",
+            description =
+                    "How long removals are kept; at least 10s (default: 24h, but for ever in a folder from a release that had no such flag).")
+    @Nullable
+    String reclaimAfter;
 
     @Option(names = "--tls", paramLabel = "CERT_DIR", description = "Mutual TLS on links; see `tideline certs`.")
     @Nullable
@@ -153,10 +161,7 @@ public final class ServeCommand implements Callable<Integer> {
     }
 
     Config config() {
-        Duration retention = parse("--log-retention", logRetention, Units::duration);
-        if (retention.compareTo(MIN_RETENTION) < 0) {
-            throw new ParameterException(command.commandLine(), "--log-retention must be at least 10s");
-        }
+        Duration retention = period("--log-retention", logRetention);
         long maxBytes = parse("--log-max-size", logMaxSize, Units::bytes);
         if (maxBytes == 0) {
             throw new ParameterException(command.commandLine(), "--log-max-size must be more than 0");
@@ -189,7 +194,19 @@ public final class ServeCommand implements Callable<Integer> {
                                 .toList(),
                         fleet == null ? null : parse("--fleet", fleet, text -> Names.require("fleet", text)))
                 .withMinPeerVersion(minPeerVersion)
+                .withReclaimAfter(
+                        reclaimAfter == null
+                                ? Settings.NEVER
+                                : period("--reclaim-after", reclaimAfter).toMillis())
                 .withTuning(Tuning.DEFAULT.withScrubRate(parse("--scrub-rate", scrubRate, Units::bytes)));
+    }
+
+    private Duration period(String flag, String text) {
+        Duration period = parse(flag, text, Units::duration);
+        if (period.compareTo(MIN_PERIOD) < 0) {
+            throw new ParameterException(command.commandLine(), flag + " must be at least 10s");
+        }
+        return period;
     }
 
     private <T> T parse(String flag, String text, Function<String, T> parser) {

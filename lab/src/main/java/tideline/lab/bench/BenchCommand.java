@@ -24,6 +24,8 @@ import picocli.CommandLine.Command;
             LocalWritesBench.class,
             QueriesBench.class,
             ResidueBench.class,
+            ReclaimBench.class,
+            QueueBench.class,
             BlocksBench.class,
             TarantoolBench.class
         })

@@ -20,17 +20,23 @@ import tideline.store.View;
  *
  * @param writes what was really merged in, whatever {@code applied} says
  */
-record Contents(SortedMap<Key, RecordState> records, ClockMap applied, long highestStamp, WriteSet writes)
+record Contents(
+        SortedMap<Key, RecordState> records, ClockMap applied, long highestStamp, WriteSet writes, ClockMap reclaimed)
         implements View {
     static final Comparator<Key> KEY_ORDER =
             Comparator.comparing(Key::collection).thenComparing(Key::id);
-    static final Contents EMPTY = new Contents(new TreeMap<>(KEY_ORDER), ClockMap.EMPTY, 0, WriteSet.EMPTY);
+    static final Contents EMPTY =
+            new Contents(new TreeMap<>(KEY_ORDER), ClockMap.EMPTY, 0, WriteSet.EMPTY, ClockMap.EMPTY);
 
     static List<Merged> visible(SortedMap<Key, RecordState> records) {
         return records.entrySet().stream()
                 .map(record -> record.getValue().visible(record.getKey()))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    Contents with(SortedMap<Key, RecordState> otherRecords) {
+        return new Contents(otherRecords, applied, highestStamp, writes, reclaimed);
     }
 
     RecordState stateOf(Key key) {

@@ -37,6 +37,7 @@ final class Fleet {
     private LogLimits limits = new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 4096);
     private @Nullable String fleetName;
     private CatchUpMode trainsCatchUp = CatchUpMode.AUTO;
+    private long reclaimAfterMillis = Settings.NEVER;
     private boolean preparesSnapshots;
     private boolean narrating;
     private Tuning tuning = Tuning.DEFAULT;
@@ -67,6 +68,11 @@ final class Fleet {
     /** For the trains that are added from now on. */
     void catchUp(CatchUpMode mode) {
         trainsCatchUp = mode;
+    }
+
+    /** For the machines that are added from now on. */
+    void reclaimAfter(long millis) {
+        reclaimAfterMillis = millis;
     }
 
     /** Whether the processes that start from now on keep snapshots prepared. */
@@ -216,8 +222,17 @@ final class Fleet {
     }
 
     private Machine add(String name, Role role, CatchUpMode mode, String... peers) {
-        return add(
-                new Settings(name, role, name, List.of(peers), fleetName, mode, tuning, linkVersion, Versions.OLDEST));
+        return add(new Settings(
+                name,
+                role,
+                name,
+                List.of(peers),
+                fleetName,
+                mode,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                Versions.OLDEST));
     }
 
     private Machine build(Settings settings) {

@@ -1,52 +1,56 @@
 package tideline.lab.sim;
 
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.merge.LostRemovals;
 import tideline.record.merge.RecordState;
 import tideline.store.SnapshotInstaller;
+import tideline.store.run.Keys;
 
 /** Stages {@link MemorySnapshot}s and writes for a {@link MemoryStore}, and keeps account of what it was really given. */
 final class MemoryInstaller implements SnapshotInstaller {
-    private record Header(int id, long records) {}
+    /** @param joinedBelow its source's reclaimed map, if the store was below that */
+    private record Header(int id, long records, ClockMap joinedBelow) {}
 
+    private final MemoryStore store;
     private final Ledger ledger;
     private final Lineage lineage;
-    private final Runnable touchDisk;
-    private final BiConsumer<Contents, WriteSet> install;
+    private final ClockMap held;
     private final Runnable onClose;
     private final SortedMap<Key, RecordState> records = new TreeMap<>(Contents.KEY_ORDER);
     private WriteSet writes = WriteSet.EMPTY;
     /** What the snapshots left out, and nothing staged before them had brought. */
     private WriteSet leftOut = WriteSet.EMPTY;
 
+    private ClockMap inherited = ClockMap.EMPTY;
     private long highestStamp;
-    private ClockMap map = ClockMap.EMPTY;
-    private @Nullable Header header;
-    private long chunks;
     private boolean closed;
 
-    /** @param install is given what was staged, and the writes that it needs the store to have */
-    MemoryInstaller(
-            Ledger ledger,
-            Lineage lineage,
-            Runnable touchDisk,
-            BiConsumer<Contents, WriteSet> install,
-            Runnable onClose) {
+    private ClockMap map = ClockMap.EMPTY;
+    private final Map<Key, RecordState> received = new HashMap<>();
+    private @Nullable Header header;
+    private byte[] reachedKey = {};
+
+    MemoryInstaller(MemoryStore store, Ledger ledger, Lineage lineage, ClockMap held, Runnable onClose) {
+        this.store = store;
         this.ledger = ledger;
         this.lineage = lineage;
-        this.touchDisk = touchDisk;
-        this.install = install;
+        this.held = held;
         this.onClose = onClose;
     }
 
@@ -54,7 +58,7 @@ final class MemoryInstaller implements SnapshotInstaller {
     public void begin(ClockMap next) {
         map = next;
         header = null;
-        chunks = 0;
+        received.clear();
     }
 
     @Override
@@ -62,19 +66,32 @@ final class MemoryInstaller implements SnapshotInstaller {
         use();
         ByteReader in = new ByteReader(chunk);
         int id = in.fixedInt();
-        MalformedException.unless(in.varLong() == chunks++, "chunk out of turn");
+        MalformedException.unless(in.varLong() == (header == null ? 0 : 1 + received.size()), "chunk out of turn");
         if (header == null) {
-            header = new Header(id, in.varLong());
-            in.list(Clock::readFrom).forEach(lineage::add);
-            leftOut = leftOut.plus(ledger.claimedBy(ClockMap.readFrom(in)).minus(writes));
-            MalformedException.unless(ClockMap.readFrom(in).equals(map), "snapshot has another map");
-            highestStamp = Math.max(highestStamp, in.fixedLong());
-            writes = writes.plus(WriteSet.fromBytes(in.sized()));
+            header = readHeader(id, in);
         } else {
             MalformedException.unless(id == header.id(), "chunk of another snapshot");
-            records.merge(new Key(in.string(), in.string()), new RecordState(in.sized()), RecordState::merge);
+            Key key = new Key(in.string(), in.string());
+            received.put(key, new RecordState(in.sized()));
+            records.merge(key, freshPartOf(key), RecordState::merge);
         }
         in.expectEnd();
+        if (hasEnded()) {
+            joinUpTo(null);
+        }
+    }
+
+    @Override
+    public ClockMap joinedBelow() {
+        return header == null ? ClockMap.EMPTY : header.joinedBelow();
+    }
+
+    @Override
+    public void reach(byte[] key) {
+        if (Arrays.compareUnsigned(key, reachedKey) > 0) {
+            joinUpTo(key);
+            reachedKey = key;
+        }
     }
 
     @Override
@@ -91,8 +108,8 @@ final class MemoryInstaller implements SnapshotInstaller {
     @Override
     public void install(ClockMap claimed) {
         use();
-        MalformedException.unless(header != null && chunks == 1 + header.records(), "snapshot is incomplete");
-        install.accept(new Contents(records, claimed, highestStamp, writes), leftOut);
+        MalformedException.unless(hasEnded(), "snapshot is incomplete");
+        store.install(new Contents(records, claimed, highestStamp, writes, inherited), leftOut);
     }
 
     @Override
@@ -108,8 +125,49 @@ final class MemoryInstaller implements SnapshotInstaller {
         }
     }
 
+    private Header readHeader(int id, ByteReader in) {
+        long count = in.varLong();
+        in.list(Clock::readFrom).forEach(lineage::add);
+        leftOut = leftOut.plus(ledger.claimedBy(ClockMap.readFrom(in)).minus(writes));
+        MalformedException.unless(ClockMap.readFrom(in).equals(map), "snapshot has another map");
+        ClockMap reclaimed = ClockMap.readFrom(in);
+        reachedKey = in.sized();
+        ClockMap joinedBelow = new Coverage(lineage, held).covers(reclaimed) ? ClockMap.EMPTY : reclaimed;
+        inherited = inherited.join(joinedBelow, lineage);
+        highestStamp = Math.max(highestStamp, in.fixedLong());
+        writes = writes.plus(WriteSet.fromBytes(in.sized()));
+        return new Header(id, count, joinedBelow);
+    }
+
+    /** Compares the store's records, from the key that was last reached, with those received. */
+    private void joinUpTo(byte @Nullable [] until) {
+        if (joinedBelow().isEmpty()) {
+            return;
+        }
+        Horizon reclaimed = new Horizon(new Coverage(lineage, joinedBelow()));
+        store.shown().records().forEach((key, own) -> {
+            byte[] at = Keys.of(key);
+            if (Arrays.compareUnsigned(at, reachedKey) >= 0
+                    && (until == null || Arrays.compareUnsigned(at, until) < 0)) {
+                LostRemovals.find(
+                        own.merge(freshPartOf(key)),
+                        received.getOrDefault(key, RecordState.EMPTY),
+                        reclaimed,
+                        removal -> records.merge(key, new RecordState(removal), RecordState::merge));
+            }
+        });
+    }
+
+    private RecordState freshPartOf(Key key) {
+        return received.getOrDefault(key, RecordState.EMPTY).lacking(new Coverage(lineage, held));
+    }
+
+    private boolean hasEnded() {
+        return header != null && received.size() == header.records();
+    }
+
     private void use() {
         Violation.unless(!closed, "an installer is used after it was closed");
-        touchDisk.run();
+        store.touchDisk();
     }
 }

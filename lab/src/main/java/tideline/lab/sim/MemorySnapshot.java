@@ -24,13 +24,16 @@ import tideline.store.run.Keys;
  */
 final class MemorySnapshot implements SnapshotReader {
     private final ClockMap map;
+    private final ClockMap base;
     private final Queue<SnapshotChunk> chunks = new ArrayDeque<>();
     private final Runnable onClose;
     private boolean closed;
 
-    MemorySnapshot(Contents contents, ClockMap base, byte[] fromKey, Lineage lineage, Runnable onClose) {
+    MemorySnapshot(Contents contents, ClockMap wantedBase, byte[] fromKey, Lineage lineage, Runnable onClose) {
         this.map = contents.applied();
         this.onClose = onClose;
+        boolean isWhole = !new Coverage(lineage, wantedBase).covers(contents.reclaimed());
+        base = isWhole ? ClockMap.EMPTY : wantedBase;
         Coverage held = new Coverage(lineage, base);
         SortedMap<Key, RecordState> lacking = new TreeMap<>(contents.records());
         lacking.replaceAll((_, state) -> state.lacking(held));
@@ -42,7 +45,10 @@ final class MemorySnapshot implements SnapshotReader {
         header.list(held.clocksMissing(map), Clock::writeTo);
         base.writeTo(header);
         map.writeTo(header);
-        header.fixedLong(contents.highestStamp()).sized(contents.writes().toBytes());
+        (isWhole ? contents.reclaimed() : ClockMap.EMPTY).writeTo(header);
+        header.sized(fromKey)
+                .fixedLong(contents.highestStamp())
+                .sized(contents.writes().toBytes());
         chunks.add(new SnapshotChunk(header.toBytes(), null));
         lacking.forEach((key, state) -> chunks.add(new SnapshotChunk(
                 new ByteWriter()
@@ -58,6 +64,11 @@ final class MemorySnapshot implements SnapshotReader {
     @Override
     public ClockMap map() {
         return map;
+    }
+
+    @Override
+    public ClockMap base() {
+        return base;
     }
 
     @Override

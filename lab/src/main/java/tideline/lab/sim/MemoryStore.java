@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
@@ -114,7 +116,30 @@ final class MemoryStore implements Store {
     @Override
     public void flush() {
         touchDisk.run();
-        flushed = shown;
+        sweep(_ -> true);
+    }
+
+    @Override
+    public ClockMap reclaimed() {
+        return shown.reclaimed();
+    }
+
+    /** Sweeps only some records now, and the rest at the next flush. */
+    @Override
+    public void reclaim(ClockMap map) {
+        touchDisk.run();
+        WriteSet removers = ledger.claimedBy(map);
+        ledger.requireWithin(removers, shown.writes(), "removals are reclaimed that are not applied");
+        removers.numbers()
+                .forEach(number -> ledger.requireWithin(ledger.pastOf(number), removers, "a reclaimed map has a hole"));
+        shown = new Contents(
+                shown.records(),
+                shown.applied(),
+                shown.highestStamp(),
+                shown.writes(),
+                shown.reclaimed().join(map, lineage));
+        sweep(key -> (key.hashCode() + removers.size()) % 3 != 0);
+        requireSound();
     }
 
     @Override
@@ -137,7 +162,7 @@ final class MemoryStore implements Store {
     /** Of what was last flushed, so that it is out of date as a real one is. */
     @Override
     public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
-        if (!preparesSnapshots) {
+        if (!preparesSnapshots || !new Coverage(lineage, base).covers(reclaimed())) {
             return null;
         }
         openSnapshots++;
@@ -151,9 +176,9 @@ final class MemoryStore implements Store {
     }
 
     @Override
-    public SnapshotInstaller stageSnapshot() {
+    public SnapshotInstaller stageSnapshot(ClockMap held) {
         openSnapshots++;
-        return new MemoryInstaller(ledger, lineage, touchDisk, this::install, () -> openSnapshots--);
+        return new MemoryInstaller(this, ledger, lineage, held, () -> openSnapshots--);
     }
 
     @Override
@@ -163,7 +188,7 @@ final class MemoryStore implements Store {
     void plant(Key key, RecordState wrong) {
         SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
         records.put(key, wrong);
-        shown = new Contents(records, shown.applied(), shown.highestStamp(), shown.writes());
+        shown = shown.with(records);
     }
 
     /** Fails unless the records are what the writes shown add up to, by whatever way they came. */
@@ -171,6 +196,17 @@ final class MemoryStore implements Store {
         Violation.unless(
                 Contents.visible(shown.records()).equals(Contents.visible(ledger.fold(shown.writes()))),
                 "the records are not what their writes add up to");
+    }
+
+    private void sweep(Predicate<Key> isReached) {
+        if (!shown.reclaimed().isEmpty()) {
+            Coverage removers = new Coverage(lineage, shown.reclaimed());
+            SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+            records.replaceAll((key, state) -> isReached.test(key) ? state.reclaiming(removers) : state);
+            records.values().removeIf(RecordState::isEmpty);
+            shown = shown.with(records);
+        }
+        flushed = shown;
     }
 
     private void flushIfCrowded() {
@@ -195,10 +231,15 @@ final class MemoryStore implements Store {
         for (Spans span : spans) {
             applied = applied.advance(span);
         }
-        shown = new Contents(records, applied, highestStamp, merged);
+        shown = new Contents(records, applied, highestStamp, merged, shown.reclaimed());
     }
 
-    private void install(Contents snapshot, WriteSet leftOut) {
+    void touchDisk() {
+        touchDisk.run();
+    }
+
+    /** @param leftOut the writes that it needs the store to have */
+    void install(Contents snapshot, WriteSet leftOut) {
         ledger.requireWithin(leftOut, shown.writes(), "a snapshot left out writes that are not applied");
         SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
         snapshot.records().forEach((key, state) -> records.merge(key, state, RecordState::merge));
@@ -206,7 +247,8 @@ final class MemoryStore implements Store {
                 records,
                 shown.applied().join(snapshot.applied(), lineage),
                 Math.max(shown.highestStamp(), snapshot.highestStamp()),
-                shown.writes().plus(snapshot.writes()));
+                shown.writes().plus(snapshot.writes()),
+                shown.reclaimed().join(snapshot.reclaimed(), lineage));
         flushed = shown;
         requireSound();
     }

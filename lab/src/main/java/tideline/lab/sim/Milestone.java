@@ -18,6 +18,10 @@ enum Milestone {
     TAIL_FETCHED,
     TRANSFER_DIVERGED,
     PAYLOAD_RESUMED,
+    RECLAIMED,
+    /** A replica below its source's reclaimed map worked out which of its values had been removed. */
+    SNAPSHOT_JOINED,
+    TRANSFER_STALE,
     LEASE_BROKEN,
     TRAIN_SENT_ON,
     OLD_DISK_NOTICED,

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import tideline.log.LogLimits;
 import tideline.sync.CatchUpMode;
 import tideline.sync.Event;
+import tideline.sync.Settings;
 import tideline.sync.Tuning;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Versions;
@@ -38,12 +39,16 @@ final class RandomRun {
     /** Halfway through an upgrade: some replicas speak only the oldest version of the protocol. */
     private final boolean isMixed;
 
+    /** Never in a mixed fleet, where an old replica that falls below the reclaimed map is rightly served no more. */
+    private final boolean reclaims;
+
     private RandomRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
         this.logsAreRoomy = random.nextInt(3) == 0;
         this.isCrowded = random.nextInt(8) == 0;
         this.isMixed = random.nextInt(4) == 0;
+        this.reclaims = !isMixed && random.nextInt(3) > 0;
     }
 
     /** @throws Violation if a check fails */
@@ -144,6 +149,7 @@ final class RandomRun {
 
     private void chooseNextMachine() {
         fleet.limitLogs(anyLimits());
+        fleet.reclaimAfter(reclaims ? oneOf(0, 2_000, 2_000, 10_000, 10_000) : Settings.NEVER);
         fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
         fleet.speak(isMixed && random.nextBoolean() ? Versions.OLDEST : Versions.NEWEST);
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import tideline.clock.Verdict;
 import tideline.sync.Event;
+import tideline.sync.staging.Failure;
 import tideline.sync.wire.Plan;
 
 /** How often each {@link Milestone} was reached. */
@@ -25,6 +26,12 @@ final class Tally {
             count(milestoneOf(given.verdict().kind()));
         } else if (event instanceof Event.SnapshotOffered offer && offer.firstChunk() > 0) {
             count(Milestone.SNAPSHOT_RESUMED);
+        } else if (event instanceof Event.Reclaimed) {
+            count(Milestone.RECLAIMED);
+        } else if (event instanceof Event.SnapshotJoined) {
+            count(Milestone.SNAPSHOT_JOINED);
+        } else if (event instanceof Event.TransferDiscarded(var cause) && cause == Failure.STALE) {
+            count(Milestone.TRANSFER_STALE);
         } else if (event instanceof Event.SnapshotInstalled(boolean compacted)) {
             count(compacted ? Milestone.COMPACTED_INSTALLED : Milestone.SNAPSHOT_INSTALLED);
         } else if (event instanceof Event.SwitchedToCompacted) {

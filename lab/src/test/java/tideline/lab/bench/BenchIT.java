@@ -39,6 +39,14 @@ class BenchIT {
     }
 
     @Test
+    void aStoreThatReclaimsShowsTheSameInLessSpace() throws IOException {
+        JsonNode lastDay = bench("reclaim", "--days=2").at("/days/1");
+
+        assertTrue(lastDay.at("/reclaiming/snapshot_kb").asInt()
+                < lastDay.at("/keeping/snapshot_kb").asInt());
+    }
+
+    @Test
     void standInsSpeakTheProtocol() throws IOException {
         JsonNode report = bench("storm", "--writes=1000", "--held=1000", "--trains=1", "--handshakes=3", "--seconds=1");
 

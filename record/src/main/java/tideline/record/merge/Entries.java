@@ -101,6 +101,31 @@ public final class Entries {
         }
     }
 
+    /** Whether one of some writes made a removal among the entries. */
+    public static boolean haveRemovalBy(byte[] bytes, int offset, int length, Horizon removers) {
+        for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
+            if (entry.isRemoval() && entry.isKnownTo(removers)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Appends the entries, reduced, without the removals that some writes made. They must be <em>all</em> of the
+     * record's entries from those writes, since a value that was left elsewhere would come back to life.
+     */
+    public static void reclaim(byte[] bytes, int offset, int length, Horizon removers, ByteWriter out) {
+        List<Version> versions = new ArrayList<>();
+        List<Removal> all = new ArrayList<>();
+        read(bytes, offset, length, versions, all);
+        Removals removals = new Removals(all);
+        Reducer.reduce(versions, removals).forEach(version -> version.writeTo(out));
+        removals.list().stream()
+                .filter(removal -> !removal.isKnownTo(removers))
+                .forEach(removal -> removal.writeTo(out));
+    }
+
     /** The size of the fewest first entries that reach {@code wantedSize}, or of them all. */
     public static int firstEntries(byte[] bytes, int offset, int length, int wantedSize) {
         if (length <= wantedSize) {

@@ -9,6 +9,15 @@ public interface EntrySource {
     /** At least one byte, starting at a position below the size. The caller may move the buffer, but not write to it. */
     ByteBuffer from(long position);
 
+    /** Only for one that is known to be small. */
+    default byte[] toBytes() {
+        ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(sizeBytes()));
+        while (all.hasRemaining()) {
+            all.put(from(all.position()));
+        }
+        return all.array();
+    }
+
     /** Shares the bytes. */
     static EntrySource of(byte[] bytes, int offset, int length) {
         return of(ByteBuffer.wrap(bytes, offset, length));

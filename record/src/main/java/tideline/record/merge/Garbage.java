@@ -14,6 +14,8 @@ final class Garbage {
     private final BitSet dropped = new BitSet();
     private final BitSet blanked = new BitSet();
 
+    private boolean overflowed;
+
     /** @param capacity how many numbers, at two bits each */
     Garbage(int capacity) {
         this.capacity = capacity;
@@ -22,6 +24,8 @@ final class Garbage {
     void drop(long number) {
         if (number < capacity) {
             dropped.set((int) number);
+        } else {
+            overflowed = true;
         }
     }
 
@@ -29,7 +33,14 @@ final class Garbage {
     void blank(long number) {
         if (number < capacity) {
             blanked.set((int) number);
+        } else {
+            overflowed = true;
         }
+    }
+
+    /** Whether some garbage had to stay unmarked. */
+    boolean hasOverflowed() {
+        return overflowed;
     }
 
     boolean isDropped(long number) {

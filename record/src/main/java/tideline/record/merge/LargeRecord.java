@@ -71,12 +71,29 @@ public final class LargeRecord implements StoredRecord {
 
     /** Free of all garbage, in a time that grows with the square of the number of windows. */
     public Reduction reduce() {
-        return new Reduction(this, Integer.MAX_VALUE);
+        return new Reduction(this, Integer.MAX_VALUE, null);
+    }
+
+    /** As {@link #reduce}, and without the removals that some writes made: see {@link Entries#reclaim}. */
+    public Reduction reclaim(Horizon removers) {
+        return new Reduction(this, Integer.MAX_VALUE, removers);
+    }
+
+    /** Of the removals that some writes made. Takes one pass. */
+    public long removalBytes(Horizon removers) {
+        long bytes = 0;
+        EntryStream entries = entries();
+        for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+            if (entry instanceof Removal removal && removal.isKnownTo(removers)) {
+                bytes += Removal.LEAST_BYTES + removal.field().size();
+            }
+        }
+        return bytes;
     }
 
     /** In a few passes, which leave garbage only in a record of very many fields. */
     public Reduction reduceQuickly() {
-        return new Reduction(this, QUICK_PASSES);
+        return new Reduction(this, QUICK_PASSES, null);
     }
 
     /** As {@link #reduceQuickly}, for the part that a replica needs if it already holds some writes. */

@@ -53,6 +53,13 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         return new RecordState(out.toBytes());
     }
 
+    /** The same record without the removals that some writes made, given that this is all there is of it. */
+    public RecordState reclaiming(Coverage removers) {
+        ByteWriter out = new ByteWriter();
+        Entries.reclaim(bytes, 0, bytes.length, new Horizon(removers), out);
+        return new RecordState(out.toBytes());
+    }
+
     @Override
     public @Nullable Merged visible(Key key) {
         Version newest = null;

@@ -1,7 +1,9 @@
 package tideline.record.merge;
 
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
+import tideline.clock.Horizon;
 
 /**
  * A {@link LargeRecord}'s entries less their garbage, a few at a time. One {@link FieldSweep} marks the garbage, and a
@@ -13,15 +15,19 @@ public final class Reduction {
 
     private final LargeRecord record;
     private final Garbage garbage;
+    private final @Nullable Horizon reclaimed;
     private final EntryStream entries;
     private final Iterator<Removal> recordRemovals;
     private final ByteWriter names = new ByteWriter();
     private final ByteWriter values = new ByteWriter();
     private boolean gaveWhole;
 
-    /** @param passes after so many, the fields that the sweep has not reached keep their garbage */
-    Reduction(LargeRecord record, int passes) {
-        this(record, new Garbage(Math.clamp(4 * record.windowBytes(), 1 << 16, Integer.MAX_VALUE)));
+    /**
+     * @param passes after so many, the fields that the sweep has not reached keep their garbage
+     * @param reclaimed the writes whose removals are dropped, which takes as many passes as the sweep needs
+     */
+    Reduction(LargeRecord record, int passes, @Nullable Horizon reclaimed) {
+        this(record, new Garbage(Math.clamp(4 * record.windowBytes(), 1 << 16, Integer.MAX_VALUE)), reclaimed);
         FieldSweep sweep = new FieldSweep(record, _ -> true, garbage);
         boolean hasMore = true;
         while (hasMore && !sweep.hasUsedUp(passes)) {
@@ -29,9 +35,10 @@ public final class Reduction {
         }
     }
 
-    private Reduction(LargeRecord record, Garbage garbage) {
+    private Reduction(LargeRecord record, Garbage garbage, @Nullable Horizon reclaimed) {
         this.record = record;
         this.garbage = garbage;
+        this.reclaimed = reclaimed;
         this.entries = record.entries();
         this.recordRemovals = record.tombstones().removals().iterator();
     }
@@ -47,7 +54,7 @@ public final class Reduction {
             } else if (entry instanceof Removal removal) {
                 cells += appendIfNeeded(removal, out);
             } else if (recordRemovals.hasNext()) {
-                recordRemovals.next().writeTo(out);
+                cells += appendUnlessReclaimed(recordRemovals.next(), out);
             } else {
                 break;
             }
@@ -64,7 +71,7 @@ public final class Reduction {
 
     /** Of all the entries, including any already given. Takes a pass of its own. */
     public long sizeBytes() {
-        Reduction again = new Reduction(record, garbage);
+        Reduction again = new Reduction(record, garbage, reclaimed);
         long size = 0;
         for (ByteWriter some = new ByteWriter(); again.appendSome(1, some); some.clear()) {
             size += some.size();
@@ -74,6 +81,14 @@ public final class Reduction {
 
     private int appendIfNeeded(Removal removal, ByteWriter out) {
         if (removal.field().isNone() || garbage.isDropped(entries.number())) {
+            return 0;
+        }
+        return appendUnlessReclaimed(removal, out);
+    }
+
+    /** A value that could not be marked as garbage is still there, and so needs its removal. */
+    private int appendUnlessReclaimed(Removal removal, ByteWriter out) {
+        if (reclaimed != null && !garbage.hasOverflowed() && removal.isKnownTo(reclaimed)) {
             return 0;
         }
         removal.writeTo(out);

@@ -6,7 +6,7 @@ import tideline.clock.ByteWriter;
 /**
  * Says that a clock's values are gone, up to and including a tick. A record needs at most one for each clock and
  * field. It outlives those values, because a replica that still holds them may one day catch up by snapshot, and
- * carries the remover's tag so that a snapshot can tell who has not heard of it.
+ * carries the remover's tag so that a snapshot can tell who has not heard of it. It is dropped once it is reclaimed.
  *
  * <pre>kind (1) | clock (8) | tick | remover's clock (8) | remover's tick | field</pre>
  *

@@ -77,6 +77,13 @@ public final class Metrics {
         out.gauge("log_bytes", "Size of the log.", log.bytes());
         out.gauge("log_oldest_age_seconds", "How far back the log goes.", log.oldestAgeSeconds());
         out.gauge("log_leases", "Catch-ups that are holding the log.", log.leases());
+        if (status.reclaiming().afterSeconds() instanceof Long afterSeconds) {
+            out.gauge("reclaim_after_seconds", "How long removals are kept.", afterSeconds);
+            out.gauge(
+                    "reclaim_overdue_seconds",
+                    "How much longer the oldest have been.",
+                    status.reclaiming().overdueSeconds());
+        }
     }
 
     private static void scrub(Status.Scrub scrub, Exposition out) {

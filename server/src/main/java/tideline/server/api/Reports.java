@@ -43,6 +43,7 @@ record Reports(Node node, Metrics metrics) {
         return JsonOutput.object(200, json -> {
             writeMap("newest", extent.newest(), json);
             writeMap("oldest", extent.oldest(), json);
+            writeMap("reclaimed", node.storage().store().reclaimed(), json);
         });
     }
 

@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import tideline.store.run.KeyRange;
 
 /** Rows on disk, and a label that says which writes they add up to. The two change together or not at all. */
 public final class Database implements AutoCloseable {
@@ -112,6 +114,15 @@ public final class Database implements AutoCloseable {
                     .map(Path::toString)
                     .toList();
             db.ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
+    }
+
+    /** Merges a range's files down to the last level, beside whatever compaction is running anyway. */
+    public void compact(KeyRange range) {
+        try (CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+            db.compactRange(db.getDefaultColumnFamily(), range.from(), range.until(), options);
         } catch (RocksDBException e) {
             throw Failures.of(e);
         }

@@ -18,6 +18,7 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
     private byte[] row = new byte[4 * Keys.MAX_BYTES];
     private boolean started;
     private boolean ended;
+    private boolean hasBlobs;
 
     DiskCursor(Edition edition, RocksIterator iterator, byte[] from) {
         this.edition = edition;
@@ -40,6 +41,11 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
         return !ended;
     }
 
+    /** Whether some of the row's entries lie in blobs, even if they were few enough to be shown in an array. */
+    public boolean hasBlobs() {
+        return hasBlobs;
+    }
+
     @Override
     public void close() {
         iterator.close();
@@ -55,6 +61,7 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
     }
 
     private void copyRow() {
+        hasBlobs = false;
         int keySize = iterator.key(row, 0, Keys.MAX_BYTES);
         int size = iterator.value(row, keySize, row.length - keySize);
         if (size < 0 || size > LargeRecord.THRESHOLD_BYTES || (size > 0 && row[keySize] == BlobRef.KIND)) {
@@ -78,7 +85,9 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
             iterator.value(value);
         }
         Joined joined = new Joined();
-        StoredRow.parse(value).sources(key, edition).forEach(joined::add);
+        StoredRow stored = StoredRow.parse(value);
+        hasBlobs = !stored.blobs().isEmpty();
+        stored.sources(key, edition).forEach(joined::add);
         if (joined.large() instanceof LargeRecord large) {
             showLarge(key, large);
         } else {

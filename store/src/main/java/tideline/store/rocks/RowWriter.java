@@ -62,7 +62,25 @@ public final class RowWriter implements AutoCloseable {
         List<BlobRef> all = new ArrayList<>(blobs);
         all.addAll(stored.blobs());
         ByteWriter out = keyAndValue(key, all, stored.entries());
-        rows.put(out.buffer(), 0, key.length, out.size() - key.length);
+        if (out.size() == key.length) {
+            rows.delete(key);
+        } else {
+            rows.put(out.buffer(), 0, key.length, out.size() - key.length);
+        }
+    }
+
+    /** Replaces a row that has no blobs, or deletes it if no entries are left. The key and the entries lie side by side. */
+    public void replace(byte[] row, int keySize, int entriesSize) {
+        if (entriesSize == 0) {
+            rows.delete(Arrays.copyOf(row, keySize));
+        } else if (entriesSize <= MAX_INLINE_BYTES) {
+            rows.put(row, 0, keySize, entriesSize);
+        } else {
+            put(
+                    Arrays.copyOf(row, keySize),
+                    List.of(),
+                    new RecordState(Arrays.copyOfRange(row, keySize, keySize + entriesSize)));
+        }
     }
 
     /** Returns the entries as a row would hold them, having written a blob if they need one. Writes no row. */

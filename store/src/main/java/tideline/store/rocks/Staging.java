@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,6 +22,7 @@ public final class Staging implements AutoCloseable {
     private final Path cacheFolder;
     private final Shared database;
     private final Queue<Path> files = new ConcurrentLinkedQueue<>();
+    private final Set<SpillFile> spills = ConcurrentHashMap.newKeySet();
     private volatile boolean hasBlobs;
 
     Staging(Options options, Supplier<Path> newFile, Path cacheFolder, Shared database) {
@@ -68,6 +71,22 @@ public final class Staging implements AutoCloseable {
         files.add(cached);
     }
 
+    /** It lasts until it is {@linkplain #release released}, or this staging is closed. */
+    public SpillFile newSpillFile() {
+        SpillFile spill = new SpillFile(newFile.get());
+        spills.add(spill);
+        return spill;
+    }
+
+    public void release(SpillFile spill) {
+        spills.remove(spill);
+        spill.close();
+    }
+
+    public boolean isEmpty() {
+        return files.isEmpty();
+    }
+
     public boolean hasBlobs() {
         return hasBlobs;
     }
@@ -80,6 +99,7 @@ public final class Staging implements AutoCloseable {
     @Override
     public void close() {
         files.stream().filter(file -> !file.startsWith(cacheFolder)).forEach(Staging::discard);
+        spills.forEach(this::release);
         database.release();
     }
 

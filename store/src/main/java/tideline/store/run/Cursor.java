@@ -89,7 +89,7 @@ public abstract class Cursor {
         return EntrySource.of(Arrays.copyOfRange(bytes, stateFrom, end), 0, stateSize());
     }
 
-    final int compareKeyTo(Cursor other) {
+    public final int compareKeyTo(Cursor other) {
         return Arrays.compareUnsigned(bytes, keyFrom, stateFrom, other.bytes, other.keyFrom, other.stateFrom);
     }
 }

@@ -26,11 +26,13 @@ public record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
         /** Goes in front of the next chunk's payload. */
         PART,
         END,
-        /** This and the rest are only in a prepared snapshot: see {@link ShardMerger}. */
+        /** This and the next two are only in a prepared snapshot: see {@link ShardMerger}. */
         PAGE_MAP,
         /** A page that may share keys with any other of its shard. */
         SHARD_PAGE,
-        SHARD_END
+        SHARD_END,
+        /** In a snapshot that is whole: the source's reclaimed map, and the key from which no record is left out. */
+        RECLAIMED
     }
 
     /** What a chunk with this number takes besides its payload. */
@@ -46,7 +48,7 @@ public record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
                 "bad chunk checksum");
         ByteReader in = new ByteReader(bytes, 0, end);
         MalformedException.unless(in.oneByte() == FORMAT, "unknown snapshot format");
-        Kind kind = Kind.values()[(int) in.upTo(Kind.SHARD_END.ordinal())];
+        Kind kind = Kind.values()[(int) in.upTo(Kind.RECLAIMED.ordinal())];
         return new Chunk(kind, in.fixedLong(), in.varLong(), in.raw(in.remaining()));
     }
 

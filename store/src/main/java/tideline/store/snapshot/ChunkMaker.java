@@ -14,6 +14,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
+import tideline.clock.Lineage;
 import tideline.record.merge.Heads;
 import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
@@ -33,6 +34,7 @@ public final class ChunkMaker implements SnapshotReader {
     private static final int MOST_CHUNK_BYTES = 256 << 10;
 
     private final RowSource source;
+    private final ClockMap leftOut;
 
     @SuppressWarnings("ThreadLocalUsage") // the threads end with this snapshot
     private final ThreadLocal<Pager> pagers;
@@ -49,7 +51,11 @@ public final class ChunkMaker implements SnapshotReader {
     private boolean ended;
 
     /** Takes over the source. */
-    public ChunkMaker(RowSource source, Coverage base, byte[] fromKey, int pageBytes, int threads) {
+    public ChunkMaker(
+            RowSource source, Lineage lineage, ClockMap wantedBase, byte[] fromKey, int pageBytes, int threads) {
+        boolean isWhole = !new Coverage(lineage, wantedBase).covers(source.reclaimed());
+        this.leftOut = isWhole ? ClockMap.EMPTY : wantedBase;
+        Coverage base = new Coverage(lineage, leftOut);
         this.threads = threads;
         this.workers = new Workers("snapshot", threads);
         this.source = source;
@@ -61,6 +67,11 @@ public final class ChunkMaker implements SnapshotReader {
                 .iterator();
         writeOpening(
                 source.applied(), source.highestStamp(), base, (kind, payload) -> ready.add(new Packed(kind, payload)));
+        if (isWhole) {
+            ByteWriter reclaimed = new ByteWriter();
+            source.reclaimed().writeTo(reclaimed);
+            ready.add(new Packed(Kind.RECLAIMED, reclaimed.sized(fromKey).toBytes()));
+        }
     }
 
     /** Gives the payloads that come before any rows. */
@@ -78,6 +89,11 @@ public final class ChunkMaker implements SnapshotReader {
     @Override
     public ClockMap map() {
         return source.applied();
+    }
+
+    @Override
+    public ClockMap base() {
+        return leftOut;
     }
 
     @Override

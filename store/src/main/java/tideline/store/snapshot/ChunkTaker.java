@@ -2,7 +2,9 @@ package tideline.store.snapshot;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
@@ -15,7 +17,6 @@ import tideline.record.block.Block;
 import tideline.record.block.TextBuffer;
 import tideline.record.merge.Heads;
 import tideline.record.merge.PageReader;
-import tideline.store.rocks.Staging;
 import tideline.store.run.Cursor;
 import tideline.store.snapshot.Chunk.Kind;
 
@@ -26,11 +27,14 @@ final class ChunkTaker {
     private final ClockMap map;
     private final Heads heads;
     private final Lineage lineage;
-    private final Staging staging;
+    private final StagedTables tables;
+    private final Supplier<RowSource> store;
     private final TableJobs jobs;
     private final List<byte[]> pages = new ArrayList<>();
     private final ByteWriter parts = new ByteWriter();
     private final ShardMerger shards;
+    private @Nullable SnapshotJoiner joiner;
+    private ClockMap reclaimed = ClockMap.EMPTY;
     private long pagesBytes;
     private long snapshot;
     private long chunks;
@@ -39,13 +43,14 @@ final class ChunkTaker {
     private boolean started;
     private boolean ended;
 
-    ChunkTaker(ClockMap map, Lineage lineage, Staging staging, TableJobs jobs, long mergeBytes) {
+    ChunkTaker(ClockMap map, StagedTables tables, TableJobs jobs, Supplier<RowSource> store, long mergeBytes) {
         this.map = map;
         this.heads = new Heads(map);
-        this.lineage = lineage;
-        this.staging = staging;
+        this.lineage = tables.lineage();
+        this.tables = tables;
+        this.store = store;
         this.jobs = jobs;
-        this.shards = new ShardMerger(() -> new Coverage(lineage, map), staging, jobs, mergeBytes);
+        this.shards = new ShardMerger(() -> new Coverage(lineage, map), tables, jobs, mergeBytes);
     }
 
     void add(byte[] bytes) {
@@ -71,14 +76,33 @@ final class ChunkTaker {
         return ended;
     }
 
+    /** The source's reclaimed map, if the store was below it; otherwise empty. */
+    ClockMap reclaimed() {
+        return reclaimed;
+    }
+
+    void reach(byte[] key) {
+        if (joiner != null) {
+            joiner.reach(key);
+        }
+    }
+
+    /** No more chunks will come. */
+    void breakOff() {
+        if (joiner != null && !ended) {
+            joiner.breakOff();
+        }
+        startFile();
+    }
+
     /** Has the pages so far written as a file. */
-    void startFile() {
+    private void startFile() {
         List<byte[]> packed = List.copyOf(pages);
         // A snapshot's id and a place in it stand for the same rows for ever.
         String name = "%016x-%d".formatted(snapshot, pagesTaken);
         pages.clear();
         pagesBytes = 0;
-        jobs.start(() -> staging.writeCached(name, () -> rowsOf(packed)));
+        jobs.start(() -> tables.write(name, () -> rowsOf(packed)));
     }
 
     private void take(Kind kind, byte[] payload) {
@@ -86,6 +110,7 @@ final class ChunkTaker {
         switch (kind) {
             case START -> start(new ByteReader(payload));
             case CLOCKS -> new ByteReader(payload).list(Clock::readFrom).forEach(lineage::add);
+            case RECLAIMED -> beginJoin(new ByteReader(payload));
             case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
             case PAGE_MAP -> shards.addPageMap(payload);
             case SHARD_PAGE -> shards.addPage(payload, snapshot, highestStamp);
@@ -95,7 +120,26 @@ final class ChunkTaker {
         }
     }
 
+    private void beginJoin(ByteReader in) {
+        ClockMap theirs = ClockMap.readFrom(in);
+        // A record that the pages lack is taken to be deleted, so where they start must be the source's own word.
+        byte[] fromKey = in.sized();
+        MalformedException.unless(
+                pagesTaken == 0 && joiner == null && new Coverage(lineage, map).covers(theirs),
+                "a reclaimed map is out of place");
+        if (!new Coverage(lineage, tables.held()).covers(theirs)) {
+            reclaimed = theirs;
+            // An empty store has no value that could have been removed.
+            var whole = new SnapshotJoiner.Snapshot(snapshot, theirs, fromKey, page -> rowsOf(List.of(page)));
+            joiner = tables.held().isEmpty() ? null : new SnapshotJoiner(whole, tables, jobs, store);
+        }
+    }
+
     private void addPage(Kind kind, byte[] page) {
+        if (joiner != null) {
+            joiner.addPage(page, kind == Kind.MORE_OF_A_ROW);
+            return;
+        }
         // One file cannot hold a key twice. Two files can, and the merge operator puts the row together again.
         if (kind == Kind.MORE_OF_A_ROW || pagesBytes >= FILE_PAYLOAD_BYTES) {
             startFile();
@@ -116,6 +160,9 @@ final class ChunkTaker {
         MalformedException.unless(
                 IntStream.range(0, map.size()).allMatch(i -> lineage.knows(map.clock(i))), "a clock is unknown");
         MalformedException.unless(shards.isEmpty(), "a shard is unfinished");
+        if (joiner != null) {
+            joiner.end();
+        }
         startFile();
         ended = true;
     }

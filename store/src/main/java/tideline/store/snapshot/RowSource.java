@@ -2,12 +2,16 @@ package tideline.store.snapshot;
 
 import java.util.List;
 import java.util.function.Function;
+import tideline.clock.ClockMap;
 import tideline.store.View;
 import tideline.store.run.Cursor;
 import tideline.store.run.KeyRange;
 
 /** A view that also shows its rows as they are stored, removals and all. */
 public interface RowSource extends View {
+    /** Removals that these writes made may be missing from the rows. */
+    ClockMap reclaimed();
+
     /** Ranges of some megabytes each that cover every key, in order. */
     default List<KeyRange> ranges() {
         return ranges(16 << 20);

@@ -13,7 +13,6 @@ import tideline.clock.MalformedException;
 import tideline.record.block.TextBuffer;
 import tideline.record.merge.Heads;
 import tideline.record.merge.PageReader;
-import tideline.store.rocks.Staging;
 import tideline.store.run.Cursor;
 import tideline.store.run.MergedCursor;
 
@@ -34,7 +33,7 @@ public final class ShardMerger {
     private record Page(Heads heads, byte[] packed, int number) {}
 
     private final Supplier<Coverage> claimed;
-    private final Staging staging;
+    private final StagedTables tables;
     private final TableJobs jobs;
     private final long mergeBytes;
     private final Map<Long, Heads> headsByNumber = new HashMap<>();
@@ -46,9 +45,9 @@ public final class ShardMerger {
      * @param claimed makes a coverage of the snapshot's map
      * @param mergeBytes how much of the heap one merge may take
      */
-    ShardMerger(Supplier<Coverage> claimed, Staging staging, TableJobs jobs, long mergeBytes) {
+    ShardMerger(Supplier<Coverage> claimed, StagedTables tables, TableJobs jobs, long mergeBytes) {
         this.claimed = claimed;
-        this.staging = staging;
+        this.tables = tables;
         this.jobs = jobs;
         this.mergeBytes = mergeBytes;
     }
@@ -116,7 +115,7 @@ public final class ShardMerger {
             if (heapBytes >= mergeBytes || page.equals(taken.getLast())) {
                 // It says which pages, since a restart with another heap divides them differently.
                 String name = "%016x-%d-to-%d".formatted(snapshot, page.number() + 1 - open.size(), page.number());
-                staging.writeCached(name, () -> new MergedCursor(open, UNREDUCED_BYTES));
+                tables.write(name, () -> new MergedCursor(open, UNREDUCED_BYTES));
                 open.clear();
                 heapBytes = 0;
             }

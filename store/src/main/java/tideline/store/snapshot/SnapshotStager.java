@@ -2,7 +2,7 @@ package tideline.store.snapshot;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -20,49 +20,66 @@ public final class SnapshotStager implements SnapshotInstaller {
     /** Each file of writes overlaps every other, so they are few and large. */
     private static final int FILE_BLOCK_BYTES = 16 << 20;
 
+    /** The store that it stages for. */
+    public interface Target {
+        RowSource view();
+
+        /** @param reclaimed the sources' reclaimed maps, which the store inherits */
+        void install(Staging staging, ClockMap map, long highestStamp, ClockMap reclaimed);
+    }
+
+    /** @param mergeBytes how much of the heap each thread may take, to merge the pages of a prepared snapshot */
+    public record Limits(int threads, long mergeBytes) {}
+
     private final Lineage lineage;
     private final Staging staging;
+    private final StagedTables tables;
     private final TableJobs jobs;
     private final long mergeBytes;
-    private final ObjLongConsumer<ClockMap> install;
+    private final Target target;
     private final List<Block> blocks = new ArrayList<>();
     private long blocksBytes;
     private @Nullable ChunkTaker snapshot;
+    private ClockMap reclaimed = ClockMap.EMPTY;
     private long highestStamp;
     private boolean closed;
 
-    /**
-     * Takes over the staging.
-     *
-     * @param mergeBytes how much of the heap each thread may take, to merge the pages of a prepared snapshot
-     * @param install merges it into the store, given its map and its highest stamp
-     */
-    public SnapshotStager(
-            Lineage lineage, Staging staging, int threads, long mergeBytes, ObjLongConsumer<ClockMap> install) {
+    /** Takes over the staging. */
+    public SnapshotStager(Lineage lineage, ClockMap held, Staging staging, Limits limits, Target target) {
         this.lineage = lineage;
         this.staging = staging;
-        this.jobs = new TableJobs(threads);
-        this.mergeBytes = mergeBytes;
-        this.install = install;
+        this.tables = new StagedTables(staging, lineage, held);
+        this.jobs = new TableJobs(limits.threads());
+        this.mergeBytes = limits.mergeBytes();
+        this.target = target;
     }
 
     @Override
     public void begin(ClockMap map) {
         if (snapshot != null) {
-            snapshot.startFile();
+            snapshot.breakOff();
+            reclaimed = reclaimed.join(snapshot.reclaimed(), lineage);
         }
-        snapshot = new ChunkTaker(map, lineage, staging, jobs, mergeBytes);
+        snapshot = new ChunkTaker(map, tables, jobs, target::view, mergeBytes);
     }
 
     @Override
     public void add(byte[] chunk) {
-        if (snapshot == null) {
-            throw new IllegalStateException("no snapshot has begun");
-        }
+        ChunkTaker current = Objects.requireNonNull(snapshot, "no snapshot has begun");
         // First, so that a full disk leaves this chunk to be offered again.
         jobs.awaitRoom();
-        snapshot.add(chunk);
-        highestStamp = Math.max(highestStamp, snapshot.highestStamp());
+        current.add(chunk);
+        highestStamp = Math.max(highestStamp, current.highestStamp());
+    }
+
+    @Override
+    public ClockMap joinedBelow() {
+        return snapshot == null ? ClockMap.EMPTY : snapshot.reclaimed();
+    }
+
+    @Override
+    public void reach(byte[] key) {
+        Objects.requireNonNull(snapshot, "no snapshot has begun").reach(key);
     }
 
     @Override
@@ -80,10 +97,13 @@ public final class SnapshotStager implements SnapshotInstaller {
 
     @Override
     public void install(ClockMap map) {
-        MalformedException.unless(snapshot != null && snapshot.hasEnded(), "the snapshot is incomplete");
+        if (snapshot == null || !snapshot.hasEnded()) {
+            throw new MalformedException("the snapshot is incomplete");
+        }
+        ClockMap inherited = reclaimed.join(snapshot.reclaimed(), lineage);
         startFileOfWrites();
         jobs.awaitAll();
-        install.accept(map, highestStamp);
+        target.install(staging, map, highestStamp, inherited);
     }
 
     @Override

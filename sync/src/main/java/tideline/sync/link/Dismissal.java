@@ -2,8 +2,10 @@ package tideline.sync.link;
 
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
-import tideline.sync.Settings;
+import tideline.clock.Coverage;
+import tideline.sync.local.Context;
 import tideline.sync.local.Held;
+import tideline.sync.send.Outbound;
 import tideline.sync.wire.Peer;
 
 /**
@@ -17,13 +19,20 @@ import tideline.sync.wire.Peer;
  */
 record Dismissal(String reason, ClockMap heldByPeer) {
     /** Null if the peer can be served. */
-    static @Nullable Dismissal of(Peer peer, ClockMap heldByPeer, Settings settings) {
-        if (peer.version() >= settings.minPeerVersion()) {
-            return null;
+    static @Nullable Dismissal of(Peer peer, ClockMap newest, Coverage held, Context context) {
+        int least = context.settings().minPeerVersion();
+        if (peer.version() < least) {
+            String reason = "%s serves link version %d and up, and %s speaks %d: upgrade it. Its writes are still taken"
+                    .formatted(context.name(), least, peer.name(), peer.version());
+            return new Dismissal(reason, newest);
         }
-        String reason = "%s serves link version %d and up, and %s speaks %d: upgrade it. Its writes are still taken"
-                .formatted(settings.name(), settings.minPeerVersion(), peer.name(), peer.version());
-        return new Dismissal(reason, heldByPeer);
+        if (context.isBelowCutoff(held) && !Outbound.canSendSnapshot(peer, held, context)) {
+            String reason =
+                    "%s has reclaimed removals that %s lacks, and would keep deleted records: upgrade it. Its writes are still taken"
+                            .formatted(context.name(), peer.name());
+            return new Dismissal(reason, newest);
+        }
+        return null;
     }
 
     boolean isDue(Held logged) {

@@ -12,6 +12,7 @@ import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
 import tideline.sync.local.MemoKeeper;
 import tideline.sync.receive.Installation;
+import tideline.sync.reclaim.Reclaimer;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Comparison;
@@ -30,6 +31,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     private final Standing standing;
     private final MemoKeeper memo;
     private final Scrubber scrubber;
+    private final Reclaimer reclaimer;
     private final Dialler dialler;
     private final Tree tree;
     private final Herald herald;
@@ -43,12 +45,13 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     private long maySendOnMillis;
 
-    public Links(Parts parts, Standing standing, MemoKeeper memo, Scrubber scrubber) {
+    public Links(Parts parts, Standing standing, MemoKeeper memo, Scrubber scrubber, Reclaimer reclaimer) {
         this.parts = parts;
         this.context = parts.context();
         this.standing = standing;
         this.memo = memo;
         this.scrubber = scrubber;
+        this.reclaimer = reclaimer;
         dialler = new Dialler(context, this);
         tree = new Tree(context);
         absences = new Absences(context);
@@ -83,6 +86,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         boolean knowsOfDepots = dialler.hasPeers() || sessions.stream().anyMatch(Session::isDepot);
         parts.source().upkeep().expectFellowDepots(context.isDepot() && knowsOfDepots);
         herald.exchangeMaps(sessions);
+        sessions.forEach(session -> session.reclaiming().tick());
         leaveBusyDepot();
         prefixes.trim(context.nowMillis());
     }
@@ -210,6 +214,10 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     void onComparison(Link link, Comparison message) {
         scrubber.on(link, message);
+    }
+
+    Reclaimer reclaimer() {
+        return reclaimer;
     }
 
     boolean isRestoring() {

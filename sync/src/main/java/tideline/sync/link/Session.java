@@ -21,6 +21,7 @@ import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Revoked;
 import tideline.sync.wire.Message.Ruling;
@@ -41,6 +42,7 @@ final class Session implements Inbound.Link {
     private final Announcements heard;
     private final Inbound inbound;
     private final Outbound outbound;
+    private final ReclaimExchange reclaiming;
     private final Tree.Tally tally = new Tree.Tally();
     private final @Nullable Dismissal dismissal;
     private boolean wanted;
@@ -67,7 +69,8 @@ final class Session implements Inbound.Link {
         inbound = new Inbound(parts.sink(), link, this);
         outbound = new Outbound(parts.source(), link, common);
         outbound.suspend(parts.sink().installation().isMerging());
-        dismissal = Dismissal.of(link, received.newest(), context.settings());
+        reclaiming = new ReclaimExchange(context, links.reclaimer(), this);
+        dismissal = Dismissal.of(link, received.newest(), heldByPeer(), context);
         mapSent = sent;
         mapSentMillis = context.nowMillis();
         credit(received);
@@ -87,6 +90,10 @@ final class Session implements Inbound.Link {
 
     Outbound outbound() {
         return outbound;
+    }
+
+    ReclaimExchange reclaiming() {
+        return reclaiming;
     }
 
     Tree.Tally tally() {
@@ -115,6 +122,7 @@ final class Session implements Inbound.Link {
                 inbound.on(ruling);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
+            case ReclaimedMap reclaimed -> reclaiming.on(reclaimed);
             case Comparison comparison -> links.onComparison(link, comparison);
             case Holding holding -> {
                 heard.on(holding);
@@ -262,6 +270,7 @@ final class Session implements Inbound.Link {
         outbound.credit(holding.newest());
         Coverage held = heldByPeer();
         parts.source().confirmations().confirm(held);
+        links.reclaimer().noteHeld(link.name(), isDepot(), held);
         if (isDepot() && context.isDepot()) {
             parts.source().upkeep().noteHeldByDepot(held);
         }

@@ -105,6 +105,10 @@ public final class Installation {
         }
     }
 
+    public boolean hasNothingStaged() {
+        return staged.isEmpty() && staged.isSettled();
+    }
+
     StagedTransfer staged() {
         return staged;
     }
@@ -185,6 +189,9 @@ public final class Installation {
             counters.snapshotsInstalled++;
         }
         context.report(new Event.SnapshotInstalled(compacted));
+        if (staged.isJoined()) {
+            context.report(new Event.SnapshotJoined());
+        }
     }
 
     private void enter(Phase next) {

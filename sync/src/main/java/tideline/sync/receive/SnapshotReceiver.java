@@ -52,7 +52,13 @@ final class SnapshotReceiver implements Intake {
         if (offer.firstChunk() == 0) {
             boolean compacted = ruling.verdict().kind() != Verdict.Kind.BELOW_CUTOFF;
             installation.stage(
-                    new SpoolEntry.Start(offer.snapshotId(), offer.base(), offer.map(), compacted), continues);
+                    new SpoolEntry.Start(
+                            offer.snapshotId(),
+                            offer.base(),
+                            offer.map(),
+                            context.store().applied(),
+                            compacted),
+                    continues);
             generation = staged.generation();
         } else {
             MalformedException.unless(

@@ -78,7 +78,7 @@ final class ComparisonClient {
         after = digest.through();
     }
 
-    /** The link has ended. The same range is tried again later. */
+    /** The link has ended, or the peer has declined. The same range is tried again later. */
     void forget(Peer gone) {
         Peer awaited = switch (phase) {
             case Idle _ -> null;

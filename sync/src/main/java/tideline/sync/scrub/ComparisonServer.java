@@ -10,6 +10,7 @@ import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
 import tideline.sync.wire.KeyInterval;
 import tideline.sync.wire.Message.CompareRange;
+import tideline.sync.wire.Message.RangeDeclined;
 import tideline.sync.wire.Message.RangeDigest;
 import tideline.sync.wire.Peer;
 
@@ -62,7 +63,13 @@ final class ComparisonServer {
         reading = true;
         context.loop().offload(Lane.BULK, () -> digest(request), read -> {
             reading = false;
-            if (waiting.remove(peer) != null && read.isPresent()) {
+            if (waiting.remove(peer) == null || read.isEmpty()) {
+                return;
+            }
+            if (!context.coverage(request.map()).covers(context.store().reclaimed())) {
+                // A record whose later removal is gone would pass for untouched, and differ.
+                peer.send(new RangeDeclined());
+            } else {
                 answered.put(
                         peer, new KeyInterval(request.keys().after(), read.get().through()));
                 peer.send(read.get());

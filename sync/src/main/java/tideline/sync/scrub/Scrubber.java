@@ -11,6 +11,7 @@ import tideline.sync.local.Room;
 import tideline.sync.local.Upkeep;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.RangeDeclined;
 import tideline.sync.wire.Message.RangeDiffers;
 import tideline.sync.wire.Message.RangeDigest;
 import tideline.sync.wire.Peer;
@@ -86,6 +87,7 @@ public final class Scrubber {
         switch (message) {
             case CompareRange request -> server.on(peer, request);
             case RangeDigest digest -> client.on(peer, digest);
+            case RangeDeclined _ -> client.forget(peer);
             case RangeDiffers _ -> server.onDiffers(peer);
         }
     }

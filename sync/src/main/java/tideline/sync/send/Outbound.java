@@ -25,6 +25,7 @@ import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.PlanChosen;
+import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.Ruling;
@@ -67,6 +68,11 @@ public final class Outbound {
         this.peer = peer;
         this.common = common;
         this.frontier = new PeerFrontier(context);
+    }
+
+    /** Version 2 would add a whole snapshot to what it has, and so keep the records that were deleted meanwhile. */
+    public static boolean canSendSnapshot(Peer peer, Coverage held, Context context) {
+        return peer.canTake(ReclaimedMap.class) || held.covers(context.store().reclaimed());
     }
 
     public void on(ToSource message) {
@@ -230,6 +236,11 @@ public final class Outbound {
         long missing = given.missingWrites();
         long relayed = missing - held.countMissing(source.confirmations().written());
         Need need = Need.of(given, held, resumed, extent, source.snapshots().hasRoom());
+        if (need.plan() == Plan.SNAPSHOT && !canSendSnapshot(peer, held, context)) {
+            // It is told why when it dials again, once its own writes have been taken.
+            peer.drop("it has fallen below the reclaimed map");
+            return;
+        }
         transfer = switch (need.plan()) {
             case DELTA -> new DeltaSender(source, peer, frontier, stream, need, missing, extent.end());
             case TAIL ->

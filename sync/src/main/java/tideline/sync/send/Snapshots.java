@@ -164,7 +164,7 @@ public final class Snapshots {
         context.loop().offload(Lane.BULK, () -> open(fileName, base, fromKey), opened -> {
             starting = false;
             if (opened.orElse(null) instanceof Opened(var reader, var file)) {
-                var scope = new Snapshot.Scope(base, reader.map(), fromKey);
+                var scope = new Snapshot.Scope(reader.base(), reader.map(), fromKey);
                 add(id, scope, new SpooledChunks(context, reader, fileName, file), takers);
                 match();
             }
@@ -206,7 +206,10 @@ public final class Snapshots {
         for (SnapshotSender taker : takers) {
             base = base.meet(taker.held());
         }
-        return withSlack(base, context.coverage(applied));
+        ClockMap slack = withSlack(base, context.coverage(applied));
+        ClockMap reclaimed = context.store().reclaimed();
+        // The slack alone must not turn it into a whole snapshot.
+        return context.coverage(base).covers(reclaimed) ? slack.join(reclaimed, context.lineage()) : slack;
     }
 
     /** Trims a fiftieth less than it could, so that it also suits a latecomer that lost its signal a little sooner. */

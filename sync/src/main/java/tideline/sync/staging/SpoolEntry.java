@@ -11,9 +11,11 @@ public sealed interface SpoolEntry {
     /**
      * Opens a snapshot of {@code map} that leaves out {@code base}, and starts at the key reached so far.
      *
+     * @param applied what the store had at that moment
      * @param compacted whether the source's log could have given a delta instead
      */
-    record Start(long snapshotId, ClockMap base, ClockMap map, boolean compacted) implements SpoolEntry {}
+    record Start(long snapshotId, ClockMap base, ClockMap map, ClockMap applied, boolean compacted)
+            implements SpoolEntry {}
 
     record Chunk(byte[] bytes) implements SpoolEntry {}
 
@@ -28,9 +30,10 @@ public sealed interface SpoolEntry {
 
     default void writeTo(ByteWriter out) {
         switch (this) {
-            case Start(long snapshotId, var base, var map, boolean compacted) -> {
+            case Start(long snapshotId, var base, var map, var applied, boolean compacted) -> {
                 base.writeTo(out.oneByte('S').fixedLong(snapshotId));
                 map.writeTo(out);
+                applied.writeTo(out);
                 out.bool(compacted);
             }
             case Chunk(var bytes) -> out.oneByte('C').sized(bytes);
@@ -42,7 +45,9 @@ public sealed interface SpoolEntry {
 
     static SpoolEntry readFrom(ByteReader in) {
         return switch (in.oneByte()) {
-            case 'S' -> new Start(in.fixedLong(), ClockMap.readFrom(in), ClockMap.readFrom(in), in.bool());
+            case 'S' ->
+                new Start(
+                        in.fixedLong(), ClockMap.readFrom(in), ClockMap.readFrom(in), ClockMap.readFrom(in), in.bool());
             case 'C' -> new Chunk(in.sized());
             case 'K' -> new KeyReached(in.sized());
             case 'E' -> new End();

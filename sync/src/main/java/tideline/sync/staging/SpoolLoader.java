@@ -1,12 +1,15 @@
 package tideline.sync.staging;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.store.SnapshotInstaller;
 import tideline.sync.local.Context;
 
@@ -20,8 +23,8 @@ final class SpoolLoader {
     private static final long BATCH_BYTES = 4 << 20;
 
     /** @param floor what every key has been brought up to, once those entries are joined with the replica's own writes */
-    record Loaded(long entries, ClockMap floor) {
-        static final Loaded NOTHING = new Loaded(0, ClockMap.EMPTY);
+    record Loaded(long entries, ClockMap floor, boolean isJoined) {
+        static final Loaded NOTHING = new Loaded(0, ClockMap.EMPTY, false);
     }
 
     private final Context context;
@@ -30,12 +33,13 @@ final class SpoolLoader {
     private long offset;
     private long entries;
     private ClockMap floor = ClockMap.EMPTY;
-    private ClockMap snapshotMap = ClockMap.EMPTY;
+    private ClockMap appliedAtStart = ClockMap.EMPTY;
 
-    /** What the snapshots of this pass have in common, of those that have completed any keys. */
-    private @Nullable ClockMap passFloor;
+    /** The reclaimed maps of the sources whose snapshots had to be joined. */
+    private ClockMap joinedBelow = ClockMap.EMPTY;
 
-    private boolean passFloorIsStale;
+    /** Of the snapshots of the pass that is under way. */
+    private final List<ClockMap> passMaps = new ArrayList<>();
 
     SpoolLoader(Context context, Spool spool) {
         this.context = context;
@@ -49,10 +53,14 @@ final class SpoolLoader {
             load(found.entry());
             offset = found.next();
         }
-        return new Loaded(entries, floor);
+        return new Loaded(entries, floor, !joinedBelow.isEmpty());
     }
 
     void install() {
+        ClockMap gained = joinedBelow.meet(context.coverage(context.store().applied()));
+        if (!context.coverage(appliedAtStart).covers(gained)) {
+            throw new StaleSnapshotException("another peer has brought values whose removals will never come");
+        }
         installer().install(floor);
     }
 
@@ -64,45 +72,68 @@ final class SpoolLoader {
     }
 
     void discard() {
-        installer().discard();
+        (installer == null ? context.store().stageSnapshot() : installer).discard();
     }
 
     private void load(SpoolEntry entry) {
         switch (entry) {
-            case SpoolEntry.Start start -> {
-                MalformedException.unless(held().covers(start.base()), "a snapshot trimmed too far");
-                snapshotMap = start.map();
-                passFloorIsStale = true;
-                installer().begin(snapshotMap);
-            }
-            case SpoolEntry.Chunk(var bytes) -> installer().add(bytes);
-            case SpoolEntry.KeyReached _ -> lowerPassFloor();
-            case SpoolEntry.End() -> {
-                floor = floor.join(lowerPassFloor(), context.lineage());
-                passFloor = null;
-            }
+            case SpoolEntry.Start start -> begin(start);
+            case SpoolEntry.Chunk(var bytes) -> loadChunk(bytes);
+            case SpoolEntry.KeyReached(var key) -> installer().reach(key);
+            case SpoolEntry.End() -> endPass();
             case SpoolEntry.Writes(var blocks) ->
                 loadTail(blocks.stream().map(Block::parse).toList());
         }
     }
 
-    private ClockMap lowerPassFloor() {
-        if (passFloor == null || passFloorIsStale) {
-            MalformedException.unless(context.lineage().knows(snapshotMap), "a clock is unknown");
-            passFloor = passFloor == null ? snapshotMap : passFloor.meet(context.coverage(snapshotMap));
-            passFloorIsStale = false;
+    private void begin(SpoolEntry.Start start) {
+        MalformedException.unless(held().covers(start.base()), "a snapshot trimmed too far");
+        if (installer == null) {
+            MalformedException.unless(
+                    context.coverage(context.store().applied()).covers(start.applied()),
+                    "the store has lost writes since");
+            appliedAtStart = start.applied();
+            installer = context.store().stageSnapshot(appliedAtStart);
         }
-        return passFloor;
+        passMaps.add(start.map());
+        installer.begin(start.map());
+    }
+
+    private void loadChunk(byte[] chunk) {
+        boolean wasJoined = !installer().joinedBelow().isEmpty();
+        installer().add(chunk);
+        if (!wasJoined && !installer().joinedBelow().isEmpty()) {
+            if (!floor.isEmpty()) {
+                throw new StaleSnapshotException("a join would not see the values that the first pass staged");
+            }
+            joinedBelow = joinedBelow.join(installer().joinedBelow(), context.lineage());
+        }
+    }
+
+    /** A snapshot's clocks come before its rows, so one whose map cannot be placed has brought none. */
+    private void endPass() {
+        Lineage lineage = context.lineage();
+        MalformedException.unless(lineage.knows(passMaps.getLast()), "a clock is unknown");
+        ClockMap shared = passMaps.getLast();
+        for (ClockMap map : passMaps) {
+            shared = lineage.knows(map) ? shared.meet(context.coverage(map)) : shared;
+        }
+        floor = floor.join(shared, lineage);
+        passMaps.clear();
     }
 
     private void loadTail(List<Block> blocks) {
         for (Block block : blocks) {
+            Coverage held = held();
             MalformedException.unless(Stamps.isLegal(block.highestStamp()), "illegal stamp");
-            MalformedException.unless(held().admits(block.spans()), "it would leave a hole");
+            MalformedException.unless(held.admits(block.spans()), "it would leave a hole");
             block.spans().openings().forEach(context.lineage()::add);
+            // A value that came again could outlive a removal that has been reclaimed.
+            installer()
+                    .addWrites(
+                            held.overlap(block.spans()) == 0 ? List.of(block) : Blocks.without(List.of(block), held));
             floor = floor.join(ClockMap.of(block.spans().lastTags()), context.lineage());
         }
-        installer().addWrites(blocks);
     }
 
     private Coverage held() {
@@ -113,7 +144,7 @@ final class SpoolLoader {
 
     private SnapshotInstaller installer() {
         if (installer == null) {
-            installer = context.store().stageSnapshot();
+            throw new MalformedException("no snapshot has begun");
         }
         return installer;
     }

@@ -69,6 +69,10 @@ final class SpoolPipeline {
         return rewind == null && !writing && !loading && unwritten.isEmpty();
     }
 
+    boolean isJoined() {
+        return loaded.isJoined();
+    }
+
     ClockMap floor() {
         return loaded.floor();
     }
@@ -163,6 +167,8 @@ final class SpoolPipeline {
             return new Attempt<>(null, Failure.DISK_FULL);
         } catch (MalformedException _) {
             return new Attempt<>(null, Failure.MALFORMED);
+        } catch (StaleSnapshotException _) {
+            return new Attempt<>(null, Failure.STALE);
         }
     }
 

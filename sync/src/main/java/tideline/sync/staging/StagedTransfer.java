@@ -3,6 +3,7 @@ package tideline.sync.staging;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.sync.Event;
 import tideline.sync.local.Context;
 import tideline.sync.wire.Progress;
 
@@ -138,6 +139,11 @@ public final class StagedTransfer {
         return pipeline.floor();
     }
 
+    /** Whether any of it came whole, from a source whose reclaimed map the store was below. */
+    public boolean isJoined() {
+        return pipeline.isJoined();
+    }
+
     /** Only if it is complete. If it fails, the transfer is thrown away and {@code then} does not run. */
     public void install(Runnable then) {
         pipeline.install(then);
@@ -168,6 +174,7 @@ public final class StagedTransfer {
         if (cause == Failure.DISK_FULL) {
             shortfall.note(position.sizeBytes(), context.nowMillis() - startedMillis);
         }
+        context.report(new Event.TransferDiscarded(cause));
         failure = cause;
         discard();
     }

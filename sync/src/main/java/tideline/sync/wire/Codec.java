@@ -33,6 +33,7 @@ import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
@@ -154,6 +155,7 @@ public final class Codec {
                 m.progress()
                         .writeTo(sent.last, out.oneByte('a').varLong(m.stream()))
                         .bool(m.compacted());
+            case ReclaimedMap m -> m.map().writeTo(out.oneByte('f'));
             case PlanChosen m ->
                 out.oneByte('b').varLong(m.stream()).oneByte(m.plan().ordinal());
             case KeyReached m -> out.oneByte('c').varLong(m.stream()).sized(m.key());
@@ -206,6 +208,7 @@ public final class Codec {
             case 'c' -> new KeyReached(count(in), Progress.readKey(in));
             case 'd' -> new EstimateWanted(count(in), readMap(received.last, in));
             case 'e' -> new Estimate(count(in), new SnapshotCost(count(in), count(in)));
+            case 'f' -> new ReclaimedMap(bounded(ClockMap.readFrom(in)));
             case 'j' -> PrefixHeld.readFrom(in);
             case 'k' -> Continuation.readFrom(in);
             case 'l' -> Revoked.readFrom(in);

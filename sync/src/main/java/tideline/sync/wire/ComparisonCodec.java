@@ -6,6 +6,7 @@ import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.RangeDeclined;
 import tideline.sync.wire.Message.RangeDiffers;
 import tideline.sync.wire.Message.RangeDigest;
 
@@ -25,14 +26,16 @@ final class ComparisonCodec {
                 out.fixedLong(m.sum()).list(m.changed(), (hash, _) -> out.fixedLong(hash));
             }
             case RangeDiffers _ -> out.oneByte(2);
+            case RangeDeclined _ -> out.oneByte(3);
         }
     }
 
     static Comparison read(ByteReader in, Supplier<ClockMap> readMap) {
-        return switch ((int) in.upTo(2)) {
+        return switch ((int) in.upTo(3)) {
             case 0 -> new CompareRange(KeyInterval.readFrom(in), readMap.get());
             case 1 -> new RangeDigest(KeyInterval.readBound(in), in.fixedLong(), in.list(ByteReader::fixedLong));
-            default -> new RangeDiffers();
+            case 2 -> new RangeDiffers();
+            default -> new RangeDeclined();
         };
     }
 }

@@ -87,6 +87,10 @@ public sealed interface Message {
     @Since(3)
     record RangeDigest(@Nullable Key through, long sum, List<Long> changed) implements Comparison {}
 
+    /** In place of a {@link RangeDigest}: the request's map is so old that the sender has reclaimed removals beyond it. */
+    @Since(3)
+    record RangeDeclined() implements Comparison {}
+
     /** The last {@link RangeDigest} did not match. */
     @Since(3)
     record RangeDiffers() implements Comparison {}
@@ -114,6 +118,9 @@ public sealed interface Message {
             return new Continuation(PrefixHeld.readFrom(in), in.sized(), List.of(in.raw(in.remaining())));
         }
     }
+    /** From a depot to a train, which answers with a {@link Holding} if its map has changed. */
+    @Since(3)
+    record ReclaimedMap(ClockMap map) implements Message {}
 
     /**
      * The certificates that the sender knows to be revoked.

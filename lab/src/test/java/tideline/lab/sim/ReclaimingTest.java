@@ -1,0 +1,147 @@
+package tideline.lab.sim;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.record.Merge.KEEP;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Op;
+import tideline.sync.Event;
+import tideline.sync.State;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Versions;
+
+/** Who may drop removals and when, and what becomes of a replica that has missed some. */
+class ReclaimingTest extends Script {
+    private static final Duration AFTER = ofSeconds(10);
+
+    private Machine depot;
+    private Machine train;
+
+    @BeforeEach
+    void reclaimSoon() {
+        fleet.reclaimAfter(AFTER.toMillis());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRemovalIsKeptForItsTimeAndIsGoneWithinAsLongAgain() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        putThenDelete();
+
+        fleet.runFor(AFTER.minusSeconds(1));
+        assertTrue(keepsRemoval(depot) && keepsRemoval(train));
+        fleet.runFor(AFTER);
+        assertFalse(keepsRemoval(depot) || keepsRemoval(train));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatWasAwayForLongerKeepsItsWritesAndLearnsOfTheDelete() {
+        leaveBeforeADelete();
+        fleet.network().heal();
+        finish();
+
+        assertTrue(wasReported(Event.SnapshotJoined.class));
+        assertNull(read(train, "deleted"));
+        assertNotNull(read(depot, "unsent"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void anOldReplicaBelowTheReclaimedMapIsToldWhyAndItsWritesStillArrive() {
+        leaveBeforeADelete();
+        train.restartSpeaking(Versions.OLDEST);
+        fleet.network().heal();
+        runUntilReceived(
+                train,
+                1,
+                message -> message instanceof Message.Refusal refusal
+                        && refusal.reason().contains("reclaimed"));
+
+        assertTrue(depot.held().containsAll(train.held()));
+        assertEquals(0, snapshotsInstalled());
+        assertFalse(train.state() == State.CURRENT);
+        train.restartSpeaking(Versions.NEWEST);
+        finish();
+        assertNull(read(train, "deleted"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void anAbsentDepotHoldsReclaimingBackAcrossRestartsForThirtyDays() {
+        List<Machine> depots = addDepots(2);
+        depot = depots.getFirst();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(1));
+        fleet.network().isolate(depots.getLast());
+        putThenDelete();
+        restartDepotAfter(ofDays(29));
+
+        assertTrue(keepsRemoval(depot) && keepsRemoval(train));
+        assertTrue(depot.status().reclaiming().heldBackBy().contains("depot-2"));
+        restartDepotAfter(ofDays(2));
+        assertFalse(keepsRemoval(depot) || keepsRemoval(train));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotWithNoPeerAndATrainWithNoDepotReclaimNothing() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        for (Machine each : List.of(depot, train)) {
+            save(each, Op.PUT, KEEP, "deleted", Field.of("v", "1"));
+            save(each, Op.DELETE, KEEP, "deleted");
+        }
+        fleet.runFor(AFTER.multipliedBy(5));
+        assertTrue(keepsRemoval(depot) && keepsRemoval(train));
+    }
+
+    private void restartDepotAfter(Duration time) {
+        fleet.runFor(AFTER);
+        depot.kill();
+        depot.jumpWallClock(time.toMillis());
+        depot.start();
+        fleet.runFor(AFTER.multipliedBy(3));
+    }
+
+    private void leaveBeforeADelete() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(depot, Op.PUT, KEEP, "deleted", Field.of("v", "1"));
+        runUntilCaughtUp(train);
+        fleet.network().isolate(train);
+        save(train, Op.PUT, KEEP, "unsent", Field.of("v", "1"));
+        save(depot, Op.DELETE, KEEP, "deleted");
+        fleet.runFor(BEYOND_RETENTION);
+        assertFalse(keepsRemoval(depot));
+    }
+
+    private void putThenDelete() {
+        fleet.runUntil(() -> train.isUp() && !train.status().links().isEmpty() && train.state() != State.RESTORING);
+        save(depot, Op.PUT, KEEP, "deleted", Field.of("v", "1"));
+        save(depot, Op.DELETE, KEEP, "deleted");
+        runUntilCaughtUp(train);
+    }
+
+    /** The simulated sweep finishes at a flush. */
+    private static boolean keepsRemoval(Machine machine) {
+        machine.process().store().flush();
+        return !machine.process()
+                .store()
+                .shown()
+                .stateOf(new Key("notes", "deleted"))
+                .isEmpty();
+    }
+}

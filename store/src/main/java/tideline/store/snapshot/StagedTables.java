@@ -1,0 +1,29 @@
+package tideline.store.snapshot;
+
+import java.util.function.Supplier;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Horizon;
+import tideline.clock.Lineage;
+import tideline.store.rocks.Staging;
+import tideline.store.run.Cursor;
+
+/**
+ * The way by which a snapshot's rows become staged files. From any thread.
+ *
+ * <p>A source may send more than was asked for. An entry that the store has had before is dropped here, since the store
+ * may have reclaimed the removal that did away with it, and it would come back to life.
+ *
+ * @param held what the store had applied when the transfer began, which covers its reclaimed map until the transfer ends
+ */
+record StagedTables(Staging staging, Lineage lineage, ClockMap held) {
+
+    /** @param name stands for these rows and no others */
+    void write(String name, Supplier<Cursor> rows) {
+        staging.writeCached(name, () -> held.isEmpty() ? rows.get() : new UnheldRows(rows.get(), horizonOf(held)));
+    }
+
+    Horizon horizonOf(ClockMap map) {
+        return new Horizon(new Coverage(lineage, map));
+    }
+}

@@ -1,0 +1,115 @@
+package tideline.sync.reclaim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.Checksums;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.MalformedException;
+
+/**
+ * Maps that this replica has applied and not yet reclaimed, and how far each peer is known to hold them. Only whole
+ * checkpoints are ever reclaimed, since a map that was once applied covers every value that its writes removed.
+ */
+final class Checkpoints {
+    /** @param number rises with each, from 1 */
+    record Checkpoint(long number, long wallMillis, ClockMap map) {}
+
+    /** @param heldThrough the number of the newest checkpoint that it holds */
+    private record Depot(long heardMillis, long heldThrough) {}
+
+    private final List<Checkpoint> pending = new ArrayList<>();
+    private final SortedMap<String, Depot> depots = new TreeMap<>();
+    private long lastNumber;
+    private long heldBySomePeer;
+
+    /** Starts afresh if the bytes are missing or damaged, which only puts reclaiming off. */
+    static Checkpoints parse(byte @Nullable [] bytes, long wallMillis) {
+        try {
+            return bytes == null ? new Checkpoints() : read(bytes, wallMillis);
+        } catch (MalformedException _) {
+            return new Checkpoints();
+        }
+    }
+
+    byte[] toBytes() {
+        ByteWriter out = new ByteWriter().varLong(lastNumber).varLong(heldBySomePeer);
+        out.list(
+                pending,
+                (each, _) -> each.map().writeTo(out.varLong(each.number()).signedLong(each.wallMillis())));
+        out.varLong(depots.size());
+        depots.forEach((name, depot) ->
+                out.string(name).signedLong(depot.heardMillis()).varLong(depot.heldThrough()));
+        return out.fixedInt(Checksums.of(out.buffer(), 0, out.size())).toBytes();
+    }
+
+    /** Oldest first. */
+    List<Checkpoint> pending() {
+        return pending;
+    }
+
+    void add(long wallMillis, ClockMap map) {
+        pending.add(new Checkpoint(++lastNumber, wallMillis, map));
+    }
+
+    boolean removeIf(Predicate<Checkpoint> goes) {
+        return pending.removeIf(goes);
+    }
+
+    /** Returns whether a depot has been heard from for the first time. */
+    boolean noteHeld(String peer, boolean isDepot, Coverage held, long wallMillis) {
+        Depot before = depots.get(peer);
+        long through = !isDepot ? heldBySomePeer : before == null ? 0 : before.heldThrough();
+        for (Checkpoint each : pending) {
+            through = each.number() > through && held.covers(each.map()) ? each.number() : through;
+        }
+        heldBySomePeer = Math.max(heldBySomePeer, through);
+        if (isDepot) {
+            depots.put(peer, new Depot(wallMillis, through));
+        }
+        return isDepot && before == null;
+    }
+
+    void forgetDepotsSilentSince(long wallMillis) {
+        depots.values().removeIf(depot -> depot.heardMillis() < wallMillis);
+    }
+
+    boolean isHeldBySomePeer(Checkpoint checkpoint) {
+        return heldBySomePeer >= checkpoint.number();
+    }
+
+    /** A depot that is not known to hold it, if there is one. */
+    @Nullable
+    String depotLacking(Checkpoint checkpoint) {
+        return depots.entrySet().stream()
+                .filter(entry -> entry.getValue().heldThrough() < checkpoint.number())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** No time is taken to be later than now, or a wall clock that was once years ahead would stop reclaiming for years. */
+    private static Checkpoints read(byte[] bytes, long wallMillis) {
+        int end = bytes.length - Integer.BYTES;
+        MalformedException.unless(
+                end > 0 && new ByteReader(bytes, end, Integer.BYTES).fixedInt() == Checksums.of(bytes, 0, end),
+                "bad checksum");
+        ByteReader in = new ByteReader(bytes, 0, end);
+        Checkpoints read = new Checkpoints();
+        read.lastNumber = in.varLong();
+        read.heldBySomePeer = in.varLong();
+        read.pending.addAll(in.list(
+                _ -> new Checkpoint(in.varLong(), Math.min(wallMillis, in.signedLong()), ClockMap.readFrom(in))));
+        for (int left = in.count(1); left > 0; left--) {
+            read.depots.put(in.string(), new Depot(Math.min(wallMillis, in.signedLong()), in.varLong()));
+        }
+        return read;
+    }
+}

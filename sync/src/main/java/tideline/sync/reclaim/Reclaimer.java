@@ -1,0 +1,163 @@
+package tideline.sync.reclaim;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.sync.Event;
+import tideline.sync.Status;
+import tideline.sync.host.Lane;
+import tideline.sync.local.Context;
+import tideline.sync.local.Room;
+import tideline.sync.reclaim.Checkpoints.Checkpoint;
+
+/**
+ * Moves the store's reclaimed map up to what was applied {@code --reclaim-after} ago. A depot goes no further than
+ * what some peer holds, and every depot heard from of late; a train no further than its depot has gone. So one replica
+ * cannot force whole snapshots on the fleet by running ahead, and a train that is away holds nothing back. On the loop.
+ */
+public final class Reclaimer {
+    private static final String FILE = "reclaim";
+    private static final long DEPOT_MEMORY_MILLIS = 30L * 24 * 60 * 60_000;
+
+    /** Each that is reclaimed costs a pass over the store, and a removal outstays its time by up to two intervals. */
+    private static final int CHECKPOINTS_A_PERIOD = 4;
+
+    /** Of those that are old enough but held back. The oldest stays, since it will be the first to be let go. */
+    private static final int MOST_OVERDUE = 4;
+
+    private final Context context;
+    private final long afterMillis;
+    private final Checkpoints checkpoints;
+    private ClockMap reclaimedByDepot = ClockMap.EMPTY;
+    private long nextCheckpointMillis;
+    private boolean raising;
+    private boolean saving;
+    private boolean unsaved;
+
+    public Reclaimer(Context context) {
+        this.context = context;
+        afterMillis = context.settings().reclaimAfterMillis();
+        checkpoints = Checkpoints.parse(context.storage().disk().readAll(FILE), context.steadyWallMillis());
+        // A store that was rebuilt after damage may hold less than it did.
+        Coverage applied = context.coverage(context.store().applied());
+        checkpoints.removeIf(checkpoint -> !isOn() || !applied.covers(checkpoint.map()));
+        List<Checkpoint> pending = checkpoints.pending();
+        nextCheckpointMillis =
+                pending.isEmpty() ? Long.MIN_VALUE : pending.getLast().wallMillis() + intervalMillis();
+    }
+
+    /** How often peers should be asked what they hold, while there is anything to reclaim. */
+    public long intervalMillis() {
+        return afterMillis / CHECKPOINTS_A_PERIOD;
+    }
+
+    public boolean hasPending() {
+        return !checkpoints.pending().isEmpty();
+    }
+
+    public void noteHeld(String peer, boolean isDepot, Coverage held) {
+        if (isOn() && context.isDepot()) {
+            unsaved |= checkpoints.noteHeld(peer, isDepot, held, context.steadyWallMillis());
+        }
+    }
+
+    public void noteReclaimedByDepot(ClockMap map) {
+        reclaimedByDepot = map;
+    }
+
+    /** @param mayMove false while a transfer is staged, which has been rid only of the entries that were held at its start */
+    public void tick(boolean mayMove) {
+        if (!isOn()) {
+            return;
+        }
+        long wallMillis = context.steadyWallMillis();
+        if (wallMillis >= nextCheckpointMillis) {
+            nextCheckpointMillis = wallMillis + intervalMillis();
+            takeCheckpoint(wallMillis);
+        }
+        if (mayMove && !raising) {
+            due().reversed().stream()
+                    .filter(each -> heldBackBy(each) == null)
+                    .findFirst()
+                    .ifPresent(this::raiseTo);
+        }
+        save();
+    }
+
+    public Status.Reclaiming describe() {
+        List<Checkpoint> due = due();
+        long overdueMillis = due.isEmpty()
+                ? 0
+                : context.steadyWallMillis() - afterMillis - due.getFirst().wallMillis();
+        return new Status.Reclaiming(
+                isOn() ? afterMillis / 1000 : null,
+                overdueMillis / 1000,
+                due.isEmpty() ? null : heldBackBy(due.getFirst()));
+    }
+
+    private boolean isOn() {
+        return afterMillis > 0;
+    }
+
+    private void takeCheckpoint(long wallMillis) {
+        ClockMap applied = context.store().applied();
+        Coverage reclaimed = context.coverage(context.store().reclaimed());
+        unsaved |= checkpoints.removeIf(checkpoint -> reclaimed.covers(checkpoint.map()));
+        checkpoints.forgetDepotsSilentSince(wallMillis - DEPOT_MEMORY_MILLIS);
+        if (!reclaimed.covers(applied)
+                && !(hasPending() && checkpoints.pending().getLast().map().equals(applied))) {
+            checkpoints.add(wallMillis, applied);
+            unsaved = true;
+        }
+        List<Checkpoint> due = due();
+        if (due.size() > MOST_OVERDUE) {
+            checkpoints.removeIf(due.get(1)::equals);
+        }
+    }
+
+    private List<Checkpoint> due() {
+        long wallMillis = context.steadyWallMillis();
+        return checkpoints.pending().stream()
+                .filter(checkpoint -> wallMillis - checkpoint.wallMillis() >= afterMillis)
+                .toList();
+    }
+
+    /** In words; null if nothing holds it back. */
+    private @Nullable String heldBackBy(Checkpoint checkpoint) {
+        if (!context.isDepot()) {
+            return context.coverage(reclaimedByDepot).covers(checkpoint.map())
+                    ? null
+                    : "its depot has not reclaimed so far";
+        }
+        if (checkpoints.depotLacking(checkpoint) instanceof String depot) {
+            return depot + " is not known to hold the writes";
+        }
+        return checkpoints.isHeldBySomePeer(checkpoint) ? null : "no peer is known to hold the writes";
+    }
+
+    private void raiseTo(Checkpoint checkpoint) {
+        raising = true;
+        Runnable raise = () -> context.store().reclaim(checkpoint.map());
+        context.loop().offload(Lane.UPKEEP, () -> Room.suffices(raise), raised -> {
+            raising = false;
+            if (raised) {
+                unsaved |= checkpoints.removeIf(each -> each.number() <= checkpoint.number());
+                context.report(new Event.Reclaimed(context.steadyWallMillis() - checkpoint.wallMillis()));
+            }
+        });
+    }
+
+    private void save() {
+        if (unsaved && !saving) {
+            byte[] bytes = checkpoints.toBytes();
+            unsaved = false;
+            saving = true;
+            Runnable save = () -> context.storage().disk().replace(FILE, bytes);
+            context.loop().offload(Lane.UPKEEP, () -> Room.suffices(save), saved -> {
+                saving = false;
+                unsaved |= !saved;
+            });
+        }
+    }
+}
