@@ -1,6 +1,8 @@
 package tideline.clock;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -133,21 +135,29 @@ public final class Coverage {
         return count[0];
     }
 
-    /** The known clocks of a map of which no write is held, parents before children: what a holder must be told. */
+    /**
+     * The known clocks of a map of which no write is held, parents before children: what a holder must be told. That may
+     * be millions, so each is fetched from the lineage only when it is asked for.
+     */
     public List<Clock> clocksMissing(ClockMap map) {
-        List<Long> missing = new ArrayList<>();
-        walkBack(
-                map,
-                (clock, heldTick, _) -> {
-                    if (heldTick == 0 && lineage.knows(clock)) {
-                        missing.add(clock);
-                    }
-                },
-                (_, _) -> {});
-        return missing.stream()
-                .sorted(Comparator.comparingInt(lineage::ordinalOf))
-                .map(lineage::require)
-                .toList();
+        BitSet missing = new BitSet();
+        map.heads().forEach(head -> markIfUnheld(head.clock(), missing));
+        // A parent is always learnt before its children, so one pass downward finds every ancestor.
+        for (int ordinal = missing.length() - 1; ordinal >= 0; ordinal = missing.previousSetBit(ordinal - 1)) {
+            lineage.get(ordinal).parents().forEach(parent -> markIfUnheld(parent.clock(), missing));
+        }
+        int[] ordinals = missing.stream().toArray();
+        return new AbstractList<>() {
+            @Override
+            public Clock get(int index) {
+                return lineage.get(ordinals[index]);
+            }
+
+            @Override
+            public int size() {
+                return ordinals.length;
+            }
+        };
     }
 
     Lineage lineage() {
@@ -219,6 +229,13 @@ public final class Coverage {
             edge.accept(clock, held);
         }
         return from == 0 && lineage.find(clock) instanceof Clock known ? known.parents() : List.of();
+    }
+
+    private void markIfUnheld(long clock, BitSet ordinals) {
+        int ordinal = lineage.ordinalOf(clock);
+        if (ordinal >= 0 && !covers(clock, 1)) {
+            ordinals.set(ordinal);
+        }
     }
 
     private void add(long clock, long tick) {

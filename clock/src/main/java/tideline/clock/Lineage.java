@@ -1,5 +1,6 @@
 package tideline.clock;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,21 +17,32 @@ import org.jspecify.annotations.Nullable;
  * Every clock that this replica has heard of, parents before children. Knowing a clock is not holding its writes.
  *
  * <p>Thread-safe and append-only. It grows by a clock for each restart anywhere in the fleet, so clocks are packed
- * into one array of longs: id, writer and depth, how many writes its ancestors made, then a clock and a tick for each
- * parent.
+ * into pages of longs, which need not be on the heap: writer and depth, how many writes its ancestors made, then a clock
+ * and a tick for each parent.
  */
 public final class Lineage {
     private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
 
-    private static final int HEAD_LONGS = 3;
+    private static final int HEAD_LONGS = 2;
 
-    private final LongTable ordinalsFromOne = new LongTable(16);
+    private final ClockIndex index;
+    private final PagedLongs packed;
+    private final PagedLongs starts;
     private final List<String> writers = new ArrayList<>();
     private final Map<String, Integer> writerNumbers = new HashMap<>();
-    private long[] packed = new long[64];
-    private int[] starts = new int[16];
     private final BitSet succeeded = new BitSet();
-    private int size;
+
+    /** On the heap. */
+    public Lineage() {
+        this(LongBuffer::allocate);
+    }
+
+    /** @param newPage gives room for so many longs */
+    public Lineage(IntFunction<LongBuffer> newPage) {
+        index = new ClockIndex(newPage);
+        packed = new PagedLongs(newPage);
+        starts = new PagedLongs(newPage);
+    }
 
     /**
      * Learns a clock, unless it is known already.
@@ -83,8 +96,8 @@ public final class Lineage {
         List<Tag> own = new ArrayList<>();
         int number = writerNumbers.getOrDefault(writer, -1);
         for (Tag tag : tags) {
-            int ordinal = (int) ordinalsFromOne.get(tag.clock()) - 1;
-            if (ordinal >= 0 && packed[starts[ordinal] + 1] >>> 32 == number) {
+            int ordinal = index.ordinalOf(tag.clock());
+            if (ordinal >= 0 && packed.get(startOf(ordinal)) >>> 32 == number) {
                 own.add(tag);
             }
         }
@@ -92,16 +105,16 @@ public final class Lineage {
     }
 
     public synchronized int size() {
-        return size;
+        return index.size();
     }
 
     /** The clock that was learnt {@code ordinal}th, counting from 0. */
     public synchronized Clock get(int ordinal) {
-        int start = starts[ordinal];
-        int first = start + HEAD_LONGS;
-        Tag[] parents = new Tag[(starts[ordinal + 1] - first) / 2];
-        Arrays.setAll(parents, i -> new Tag(packed[first + 2 * i], packed[first + 2 * i + 1]));
-        return new Clock(packed[start], writerAt(ordinal), List.of(parents));
+        int first = startOf(ordinal) + HEAD_LONGS;
+        int end = ordinal + 1 < size() ? startOf(ordinal + 1) : packed.size();
+        Tag[] parents = new Tag[(end - first) / 2];
+        Arrays.setAll(parents, i -> new Tag(packed.get(first + 2 * i), packed.get(first + 2 * i + 1)));
+        return new Clock(index.id(ordinal), writerAt(ordinal), List.of(parents));
     }
 
     /** A tag as users see it: {@code writer:clock:tick}. */
@@ -124,7 +137,7 @@ public final class Lineage {
     synchronized long countWrites(List<Tag> heads) {
         if (heads.size() == 1) {
             Tag head = heads.getFirst();
-            return packed[starts[ordinalOf(head.clock())] + 2] + head.tick();
+            return packed.get(startOf(ordinalOf(head.clock())) + 1) + head.tick();
         }
         // The branches of a fork share ancestors, which must count once.
         long count = 0;
@@ -143,7 +156,7 @@ public final class Lineage {
     /** Greater than the depth of any ancestor, or 0 if the clock is unknown. */
     synchronized int depthOf(long clock) {
         int ordinal = ordinalOf(clock);
-        return ordinal < 0 ? 0 : (int) packed[starts[ordinal] + 1];
+        return ordinal < 0 ? 0 : (int) packed.get(startOf(ordinal));
     }
 
     synchronized boolean hasSuccessor(long clock) {
@@ -153,35 +166,31 @@ public final class Lineage {
 
     /** Negative if the clock is unknown. */
     synchronized int ordinalOf(long clock) {
-        return (int) ordinalsFromOne.get(clock) - 1;
+        return index.ordinalOf(clock);
     }
 
     private String writerAt(int ordinal) {
-        return writers.get((int) (packed[starts[ordinal] + 1] >>> 32));
+        return writers.get((int) (packed.get(startOf(ordinal)) >>> 32));
+    }
+
+    private int startOf(int ordinal) {
+        return (int) starts.get(ordinal);
     }
 
     private void append(Clock clock, int depth) {
-        int at = starts[size];
-        int end = at + HEAD_LONGS + 2 * clock.parents().size();
-        if (end > packed.length) {
-            packed = Arrays.copyOf(packed, end + end / 2);
-        }
-        if (size + 2 > starts.length) {
-            starts = Arrays.copyOf(starts, 2 * starts.length);
-        }
         long writer = writerNumbers.computeIfAbsent(clock.writer(), name -> {
             writers.add(name);
             return writers.size() - 1;
         });
-        packed[at++] = clock.id();
-        packed[at++] = writer << 32 | depth;
-        packed[at++] = countWrites(clock.parents());
+        long earlierWrites = countWrites(clock.parents());
+        starts.add(packed.size());
+        packed.add(writer << 32 | depth);
+        packed.add(earlierWrites);
         for (Tag parent : clock.parents()) {
-            packed[at++] = parent.clock();
-            packed[at++] = parent.tick();
+            packed.add(parent.clock());
+            packed.add(parent.tick());
             succeeded.set(ordinalOf(parent.clock()));
         }
-        starts[++size] = end;
-        ordinalsFromOne.raise(clock.id(), size);
+        index.add(clock.id());
     }
 }

@@ -13,6 +13,7 @@ import tideline.log.FileDisk;
 import tideline.log.Log;
 import tideline.log.LogDamagedException;
 import tideline.log.LogLimits;
+import tideline.server.disk.MappedPages;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
 import tideline.store.StoreDamagedException;
@@ -66,7 +67,7 @@ record StoredReplica(Replica replica, Storage storage, List<ClockMap> onlyInQuar
         if (Quarantine.isCondemned(folder.store())) {
             throw new StoreDamagedException("a read found the store damaged");
         }
-        var lineage = new Lineage();
+        var lineage = new Lineage(new MappedPages(folder.log()));
         var disk = new FileDisk(folder.log());
         Quarantine quarantine = folder.quarantine();
         quarantine.bequeath(disk);

@@ -22,6 +22,9 @@ final class SpoolLoader {
     /** So that one call does not keep a lane's thread for long. */
     private static final long BATCH_BYTES = 4 << 20;
 
+    /** So that saving the clocks of one call does not hold up a commit for long. */
+    static final int BATCH_CLOCKS = 5_000;
+
     /** @param floor what every key has been brought up to, once those entries are joined with the replica's own writes */
     record Loaded(long entries, ClockMap floor, boolean isJoined) {
         static final Loaded NOTHING = new Loaded(0, ClockMap.EMPTY, false);
@@ -48,7 +51,9 @@ final class SpoolLoader {
 
     /** Loads some more of the spool's first {@code written} entries. */
     Loaded loadUpTo(long written) {
-        for (long limit = offset + BATCH_BYTES; entries < written && offset < limit; entries++) {
+        long offsetLimit = offset + BATCH_BYTES;
+        int clocksLimit = context.lineage().size() + BATCH_CLOCKS;
+        for (; entries < written && offset < offsetLimit && context.lineage().size() < clocksLimit; entries++) {
             Spool.Found found = spool.read(offset);
             load(found.entry());
             offset = found.next();

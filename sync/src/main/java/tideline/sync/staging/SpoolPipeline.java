@@ -80,8 +80,7 @@ final class SpoolPipeline {
     /** Only once it is drained. The lineage goes first: after a crash, the store must hold no clock that is unknown. */
     void install(Runnable then) {
         SpoolLoader full = loader;
-        loading = true;
-        offload(Lane.COMMIT, () -> done(context.log()::saveLineage), () -> loading = false, _ -> {
+        saveLineage(() -> {
             loading = true;
             offload(Lane.APPLY, () -> done(full::install), () -> loading = false, _ -> then.run());
         });
@@ -114,8 +113,20 @@ final class SpoolPipeline {
             SpoolLoader current = loader;
             long available = written;
             loading = true;
-            offload(Lane.BULK, () -> current.loadUpTo(available), () -> loading = false, more -> loaded = more);
+            int clocksBefore = context.lineage().size();
+            offload(Lane.BULK, () -> current.loadUpTo(available), () -> loading = false, more -> {
+                loaded = more;
+                if (context.lineage().size() - clocksBefore >= SpoolLoader.BATCH_CLOCKS) {
+                    saveLineage(() -> {});
+                }
+            });
         }
+    }
+
+    /** Clients' writes share the lane, so years of clocks are saved as they come, and not all at the install. */
+    private void saveLineage(Runnable then) {
+        loading = true;
+        offload(Lane.COMMIT, () -> done(context.log()::saveLineage), () -> loading = false, _ -> then.run());
     }
 
     private void startRewind(Rewind wanted) {
