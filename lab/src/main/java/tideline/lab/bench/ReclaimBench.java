@@ -1,5 +1,6 @@
 package tideline.lab.bench;
 
+import tideline.record.Merged;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ final class ReclaimBench extends Benchmark {
                 }
                 WrongResult.unless(showTheSame(reclaiming, keeping), "the stores differ on day %d", day);
                 Report today = report.appendSection("days").put("day", day).put("sweep_cpu_seconds", sweepSeconds);
+                today.put("conflicting_values", conflictsIn(reclaiming));
                 Key hottest = new Key("defects", workload.hottestDefect());
                 size(reclaiming, reclaimingFolder, hottest, today.section("reclaiming"));
                 size(keeping, keepingFolder, hottest, today.section("keeping"));
@@ -131,6 +133,18 @@ final class ReclaimBench extends Benchmark {
                 View theirs = other.view()) {
             return isIn(mine, theirs) && isIn(theirs, mine);
         }
+    }
+
+    /** Nobody resolves them here, and they are data, which no sweep may drop. */
+    private static long conflictsIn(RocksStore store) {
+        long conflicts = 0;
+        try (View view = store.view();
+                RecordCursor rows = view.all(null)) {
+            while (rows.next()) {
+                conflicts += rows.record() instanceof Merged record ? record.conflicts().size() : 0;
+            }
+        }
+        return conflicts;
     }
 
     private static boolean isIn(View part, View whole) {
