@@ -15,8 +15,16 @@ import tideline.record.block.Block;
  * skips the work on those whose files are still there.
  */
 public interface SnapshotInstaller extends AutoCloseable {
-    /** Starts on the snapshot that has this map. The one before may be unfinished, and its whole pages are kept. */
-    void begin(ClockMap map);
+    /**
+     * Starts on the snapshot that has this map. The one before may be unfinished, and its whole pages are kept.
+     *
+     * @param floor the writes that are staged for every key already. Their entries are dropped, as the store's own are
+     */
+    void begin(ClockMap map, ClockMap floor);
+
+    default void begin(ClockMap map) {
+        begin(map, ClockMap.EMPTY);
+    }
 
     /**
      * Stages the next chunk, and adds any clocks that it carries to the lineage. May block.

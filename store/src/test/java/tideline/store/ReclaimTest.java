@@ -86,6 +86,24 @@ class ReclaimTest {
     }
 
     @Test
+    void aStaleSecondPassBringsNothingBackThatTheFirstLeftOut() {
+        depot.write(List.of(put("r", "n", "1")), 0);
+        ClockMap staleMap = depot.store.applied();
+        List<SnapshotChunk> stale = depot.snapshot(ClockMap.EMPTY, new byte[0]);
+        depot.write(List.of(delete("r")), 0);
+        reclaimAll(depot);
+
+        try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+            installer.begin(depot.store.applied());
+            TestReplica.stage(depot.snapshot(ClockMap.EMPTY, new byte[0]), installer);
+            installer.begin(staleMap, depot.store.applied());
+            TestReplica.stage(stale, installer);
+            installer.install(depot.store.applied());
+        }
+        assertEquals(List.of(), export(train.store));
+    }
+
+    @Test
     void aReplicaThatJoinedAWholeSnapshotGivesNoTrimmedOneBelowIt() {
         try (TestReplica third = new TestReplica("third", root.resolve("third"), TestReplica.ORDINARY)) {
             depot.write(List.of(put("r", "n", "1")), 0);

@@ -1,6 +1,5 @@
 package tideline.lab.bench;
 
-import tideline.record.Merged;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
 import tideline.store.RecordCursor;
 import tideline.store.RocksStore;
 import tideline.store.SnapshotChunk;
@@ -72,7 +72,7 @@ final class ReclaimBench extends Benchmark {
             Queue<ClockMap> checkpoints = new ArrayDeque<>();
             for (int day = 1; day <= days; day++) {
                 Progress.update("day %d", day);
-                apply(history.restartEveryWriter().get(), both);
+                apply(defectsOf(history.restartEveryWriter()), both);
                 double sweepSeconds = 0;
                 for (int step = 0; step < STEPS_A_DAY; step++) {
                     for (long left = rate * Duration.ofDays(1).toSeconds() / STEPS_A_DAY;
@@ -86,7 +86,7 @@ final class ReclaimBench extends Benchmark {
                 }
                 WrongResult.unless(showTheSame(reclaiming, keeping), "the stores differ on day %d", day);
                 Report today = report.appendSection("days").put("day", day).put("sweep_cpu_seconds", sweepSeconds);
-                today.put("conflicting_values", conflictsIn(reclaiming));
+                countRows(reclaiming, today);
                 Key hottest = new Key("defects", workload.hottestDefect());
                 size(reclaiming, reclaimingFolder, hottest, today.section("reclaiming"));
                 size(keeping, keepingFolder, hottest, today.section("keeping"));
@@ -135,16 +135,24 @@ final class ReclaimBench extends Benchmark {
         }
     }
 
-    /** Nobody resolves them here, and they are data, which no sweep may drop. */
-    private static long conflictsIn(RocksStore store) {
-        long conflicts = 0;
+    private static void countRows(RocksStore store, Report report) {
+        long records = 0;
+        long bytes = 0;
         try (View view = store.view();
                 RecordCursor rows = view.all(null)) {
             while (rows.next()) {
-                conflicts += rows.record() instanceof Merged record ? record.conflicts().size() : 0;
+                records += rows.record() == null ? 0 : 1;
+                bytes += sizeOf(rows.stored());
             }
         }
-        return conflicts;
+        report.put("records", records).put("reclaimed_rows_kb", bytes / 1000);
+    }
+
+    private static long sizeOf(StoredRecord record) {
+        return switch (record) {
+            case RecordState state -> state.reduced().bytes().length;
+            case LargeRecord large -> large.reduce().sizeBytes();
+        };
     }
 
     private static boolean isIn(View part, View whole) {
@@ -173,10 +181,7 @@ final class ReclaimBench extends Benchmark {
             long diskBytes = files.filter(file -> file.toString().endsWith(".sst"))
                     .mapToLong(file -> file.toFile().length())
                     .sum();
-            long hottestBytes = switch (view.find(hottest)) {
-                case RecordState state -> state.reduced().bytes().length;
-                case LargeRecord large -> large.reduce().sizeBytes();
-            };
+            long hottestBytes = sizeOf(view.find(hottest));
             report.put("disk_kb", diskBytes / 1000).put("snapshot_kb", snapshotBytes / 1000);
             report.put("lineage_kb", lineageBytes / 1000).put("hottest_kb", hottestBytes / 1000);
         }

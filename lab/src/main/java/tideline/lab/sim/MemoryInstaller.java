@@ -30,7 +30,7 @@ final class MemoryInstaller implements SnapshotInstaller {
     private final MemoryStore store;
     private final Ledger ledger;
     private final Lineage lineage;
-    private final ClockMap held;
+    private final ClockMap applied;
     private final Runnable onClose;
     private final SortedMap<Key, RecordState> records = new TreeMap<>(Contents.KEY_ORDER);
     private WriteSet writes = WriteSet.EMPTY;
@@ -42,20 +42,22 @@ final class MemoryInstaller implements SnapshotInstaller {
     private boolean closed;
 
     private ClockMap map = ClockMap.EMPTY;
+    private ClockMap held = ClockMap.EMPTY;
     private final Map<Key, RecordState> received = new HashMap<>();
     private @Nullable Header header;
     private byte[] reachedKey = {};
 
-    MemoryInstaller(MemoryStore store, Ledger ledger, Lineage lineage, ClockMap held, Runnable onClose) {
+    MemoryInstaller(MemoryStore store, Ledger ledger, Lineage lineage, ClockMap applied, Runnable onClose) {
         this.store = store;
         this.ledger = ledger;
         this.lineage = lineage;
-        this.held = held;
+        this.applied = applied;
         this.onClose = onClose;
     }
 
     @Override
-    public void begin(ClockMap next) {
+    public void begin(ClockMap next, ClockMap floor) {
+        held = applied.join(floor, lineage);
         map = next;
         header = null;
         received.clear();

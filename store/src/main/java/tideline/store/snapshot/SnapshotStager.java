@@ -33,7 +33,7 @@ public final class SnapshotStager implements SnapshotInstaller {
 
     private final Lineage lineage;
     private final Staging staging;
-    private final StagedTables tables;
+    private final ClockMap held;
     private final TableJobs jobs;
     private final long mergeBytes;
     private final Target target;
@@ -48,18 +48,19 @@ public final class SnapshotStager implements SnapshotInstaller {
     public SnapshotStager(Lineage lineage, ClockMap held, Staging staging, Limits limits, Target target) {
         this.lineage = lineage;
         this.staging = staging;
-        this.tables = new StagedTables(staging, lineage, held);
+        this.held = held;
         this.jobs = new TableJobs(limits.threads());
         this.mergeBytes = limits.mergeBytes();
         this.target = target;
     }
 
     @Override
-    public void begin(ClockMap map) {
+    public void begin(ClockMap map, ClockMap floor) {
         if (snapshot != null) {
             snapshot.breakOff();
             reclaimed = reclaimed.join(snapshot.reclaimed(), lineage);
         }
+        StagedTables tables = new StagedTables(staging, lineage, held.join(floor, lineage));
         snapshot = new ChunkTaker(map, tables, jobs, target::view, mergeBytes);
     }
 

@@ -14,13 +14,16 @@ import tideline.store.run.Cursor;
  * <p>A source may send more than was asked for. An entry that the store has had before is dropped here, since the store
  * may have reclaimed the removal that did away with it, and it would come back to life.
  *
- * @param held what the store had applied when the transfer began, which covers its reclaimed map until the transfer ends
+ * @param held what the store had applied when the transfer began, which covers its reclaimed map until the transfer
+ *     ends; and what earlier passes have staged, which may also lack a removal that their source had reclaimed
  */
 record StagedTables(Staging staging, Lineage lineage, ClockMap held) {
 
     /** @param name stands for these rows and no others */
     void write(String name, Supplier<Cursor> rows) {
-        staging.writeCached(name, () -> held.isEmpty() ? rows.get() : new UnheldRows(rows.get(), horizonOf(held)));
+        staging.writeCached(
+                "%s-%x".formatted(name, held.hashCode()),
+                () -> held.isEmpty() ? rows.get() : new UnheldRows(rows.get(), horizonOf(held)));
     }
 
     Horizon horizonOf(ClockMap map) {

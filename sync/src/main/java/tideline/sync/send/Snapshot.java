@@ -13,6 +13,10 @@ final class Snapshot {
     private final long id;
     private final Scope scope;
     private final long writes;
+
+    /** The store's reclaimed map, if this is whole because of that; otherwise empty. */
+    private final ClockMap wholeBelow;
+
     private final ChunkSource chunks;
     private int senders;
     private long usedMillis;
@@ -25,6 +29,8 @@ final class Snapshot {
         this.id = id;
         this.scope = scope;
         this.writes = context.coverage(scope.base()).countMissing(scope.map());
+        ClockMap reclaimed = context.store().reclaimed();
+        this.wholeBelow = context.coverage(scope.base()).covers(reclaimed) ? ClockMap.EMPTY : reclaimed;
         this.chunks = chunks;
         usedMillis = context.nowMillis();
     }
@@ -56,7 +62,10 @@ final class Snapshot {
 
     /** The writes that it stands for are the only measure of its size before it is made. */
     boolean isWorthSharing(Coverage held) {
-        return !isPrepared() && scope.fromKey().length == 0 && writes <= 2 * held.countMissing(scope.map());
+        return !isPrepared()
+                && scope.fromKey().length == 0
+                && (wholeBelow.isEmpty() || !held.covers(wholeBelow))
+                && writes <= 2 * held.countMissing(scope.map());
     }
 
     /** Whether the log still reaches back to it. If not, a receiver would only need another. */

@@ -187,14 +187,17 @@ public final class Snapshots {
         }
     }
 
-    /** One that goes on from the middle of the keys is like no other. */
+    /** One that goes on from the middle of the keys is like no other, and those that need it whole go by themselves. */
     private List<SnapshotSender> thoseLikeTheFirst() {
         SnapshotSender first = waiting.getFirst();
         long writes = first.missingWrites();
+        ClockMap reclaimed = context.store().reclaimed();
+        boolean isTrimmed = first.held().covers(reclaimed);
         return first.fromKey().length > 0
                 ? List.of(first)
                 : waiting.stream()
-                        .filter(sender -> sender.fromKey().length == 0)
+                        .filter(sender ->
+                                sender.fromKey().length == 0 && sender.held().covers(reclaimed) == isTrimmed)
                         .filter(sender -> sender.missingWrites() * 4 <= writes * 5)
                         .filter(sender -> writes * 4 <= sender.missingWrites() * 5)
                         .toList();

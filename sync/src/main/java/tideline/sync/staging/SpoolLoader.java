@@ -58,14 +58,13 @@ final class SpoolLoader {
             load(found.entry());
             offset = found.next();
         }
+        // Also at the install. This only spares the rest of a transfer that is doomed.
+        requireNothingGained();
         return new Loaded(entries, floor, !joinedBelow.isEmpty());
     }
 
     void install() {
-        ClockMap gained = joinedBelow.meet(context.coverage(context.store().applied()));
-        if (!context.coverage(appliedAtStart).covers(gained)) {
-            throw new StaleSnapshotException("another peer has brought values whose removals will never come");
-        }
+        requireNothingGained();
         installer().install(floor);
     }
 
@@ -101,7 +100,7 @@ final class SpoolLoader {
             installer = context.store().stageSnapshot(appliedAtStart);
         }
         passMaps.add(start.map());
-        installer.begin(start.map());
+        installer.begin(start.map(), floor);
     }
 
     private void loadChunk(byte[] chunk) {
@@ -138,6 +137,15 @@ final class SpoolLoader {
                     .addWrites(
                             held.overlap(block.spans()) == 0 ? List.of(block) : Blocks.without(List.of(block), held));
             floor = floor.join(ClockMap.of(block.spans().lastTags()), context.lineage());
+        }
+    }
+
+    private void requireNothingGained() {
+        if (!joinedBelow.isEmpty()) {
+            ClockMap gained = joinedBelow.meet(context.coverage(context.store().applied()));
+            if (!context.coverage(appliedAtStart).covers(gained)) {
+                throw new StaleSnapshotException("another peer has brought values whose removals will never come");
+            }
         }
     }
 
