@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Op;
+import tideline.sync.CatchUpMode;
 import tideline.sync.Event;
 import tideline.sync.State;
 import tideline.sync.wire.Message;
@@ -54,6 +56,38 @@ class ReclaimingTest extends Script {
         assertTrue(wasReported(Event.SnapshotJoined.class));
         assertNull(read(train, "deleted"));
         assertNotNull(read(depot, "unsent"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aJoinIsThrownAwayIfAnotherDepotBringsAValueThatItsSourceHadRemoved() {
+        fleet.name("railway");
+        depot = addDepotWithWitness();
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        Machine stale = fleet.addDepot("depot-2");
+        Machine courier = fleet.addTrain("courier", "depot-2", "depot-1");
+        fleet.runFor(ofSeconds(3));
+        save(courier, Op.PUT, KEEP, "deleted", Field.of("v", "1"));
+        runUntilCaughtUp(stale);
+        fleet.network().separate(courier, stale);
+        runUntilCaughtUp(depot);
+        save(depot, Op.DELETE, KEEP, "deleted");
+        for (int record = 0; record < 50; record++) {
+            save(depot, Op.PUT, KEEP, "r" + record, Field.of("v", "1"));
+        }
+        fleet.runFor(BEYOND_RETENTION);
+
+        fleet.catchUp(CatchUpMode.EXACT);
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.network().setRoute(depot, train, Route.slow(1));
+        runUntilReceived(train, 10, Message.Chunk.class::isInstance);
+        Runnable back = fleet.network().separate(train, depot);
+        fleet.runUntil(() -> read(train, "deleted") != null);
+        fleet.network().separate(train, stale);
+        back.run();
+        fleet.runUntil(() -> snapshotsInstalled() > 0);
+
+        assertEquals(1, fleet.tally().of(Milestone.TRANSFER_STALE));
+        assertNull(read(train, "deleted"));
     }
 
     @RepeatedTest(SEEDS)
