@@ -34,5 +34,12 @@ Keeping the old jars in the repository would close that gap, at the price of bin
 |---|---|---|
 | versions only | 108401228985082 | Every claim held. The resets at 77 s came just after the snapshots had finished, so they were moved to 76 s. |
 | with compacted transfers and blobs | 121680439794882 | Every claim held. Snapshots resumed after the reset, both from old to new and from new to old. |
+| with depots that prepare snapshots eagerly | 180628234247031 | Every claim held. |
+| with blocks that resume after a cut (`f558bd8`) | 66672155813369 | Every claim held. |
+| with revocation lists and the code for reclaiming, which had nothing old enough to reclaim | 13613911592530 | Every claim held. |
 
 By hand: `9e0b540` refuses a folder that holds a 900 KB record and leaves it unharmed, and restores this build's backup of it to the same digest.
+Also by hand, with `--reclaim-after 10s`: an old train returned holding one unsent write and one record whose removal had been reclaimed. Its write arrived, it was
+told why it was refused, and once upgraded it dropped that record.
+
+Not run with the real old release: links under TLS, and a gap slow enough that a new train would have it compacted. Only the simulator's version 2 replicas cover the latter.
