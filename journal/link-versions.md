@@ -42,4 +42,5 @@ By hand: `9e0b540` refuses a folder that holds a 900 KB record and leaves it unh
 Also by hand, with `--reclaim-after 10s`: an old train returned holding one unsent write and one record whose removal had been reclaimed. Its write arrived, it was
 told why it was refused, and once upgraded it dropped that record.
 
-Not run with the real old release: links under TLS, and a gap slow enough that a new train would have it compacted. Only the simulator's version 2 replicas cover the latter.
+The rig ran without TLS. By hand, two old and two new replicas linked under TLS in every role, with an index defined and a certificate revoked, and ended with one digest.
+Not run with the real old release: a gap slow enough that a new train would have it compacted. Only the simulator's version 2 replicas cover that.
