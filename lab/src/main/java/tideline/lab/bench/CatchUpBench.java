@@ -54,7 +54,10 @@ final class CatchUpBench extends Benchmark {
         homecoming.run(report, () -> {});
         long shipped = homecoming.total("writes");
         WrongResult.unless(homecoming.total("snapshots") == 0, "a gap that the log covers got a snapshot");
-        WrongResult.unless(shipped >= writes * trains, "current after only %d writes", shipped);
+        // On a link that is too slow for the delta, the rest comes compacted, and is not counted in writes.
+        long compacted = homecoming.total("compacted");
+        report.put("compacted", compacted);
+        WrongResult.unless(shipped >= writes * (trains - compacted), "current after only %d writes", shipped);
         report.put("writes_per_second", writes * trains / homecoming.seconds());
         report.put("first_write_seconds", homecoming.worst(Arrival::firstWriteSeconds));
         report.put("link_bytes_per_write", (double) homecoming.linkBytes() / shipped);

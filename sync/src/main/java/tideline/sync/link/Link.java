@@ -9,14 +9,12 @@ import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
-import tideline.sync.local.Memo.Contact;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
-import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Peer;
 
@@ -38,9 +36,9 @@ final class Link implements Connection.Listener, Peer {
     private final @Nullable String address;
     private final Codec codec = new Codec();
     private final PayloadResumption resumption;
+    private final MembershipExchange membership;
     private final long openedMillis;
     private @Nullable Connection connection;
-    private Membership told;
     private long heardMillis;
     private boolean answered;
     private @Nullable Hello hello;
@@ -56,7 +54,7 @@ final class Link implements Connection.Listener, Peer {
         this.links = links;
         this.address = address;
         resumption = new PayloadResumption(context, prefixes, this, codec);
-        told = parts.fleet().membership();
+        membership = new MembershipExchange(parts.fleet(), this, address);
         openedMillis = context.nowMillis();
         heardMillis = openedMillis;
     }
@@ -64,16 +62,11 @@ final class Link implements Connection.Listener, Peer {
     void open(Connection opened) {
         connection = opened;
         var settings = context.settings();
-        send(new Hello(settings.linkVersion(), settings.name(), settings.role(), parts.instance(), told));
+        send(new Hello(settings.linkVersion(), settings.name(), settings.role(), parts.instance(), membership.told()));
     }
 
-    /** Must go before any request, so that a peer who turns out to be a stranger leaves before it sends a write. */
     void tellMembership() {
-        Membership membership = parts.fleet().membership();
-        if (!membership.equals(told)) {
-            told = membership;
-            send(new Joined(membership));
-        }
+        membership.tellIfChanged();
     }
 
     /** Pools what the two know of their fleet, or else ends the link. */
@@ -81,10 +74,7 @@ final class Link implements Connection.Listener, Peer {
         if (!admit(their)) {
             return false;
         }
-        parts.fleet().join(their, role());
-        if (address != null) {
-            parts.fleet().remember(new Contact(address, name()));
-        }
+        membership.join(their);
         return true;
     }
 
@@ -275,11 +265,8 @@ final class Link implements Connection.Listener, Peer {
     }
 
     private boolean admit(Membership their) {
-        if (address != null) {
-            parts.fleet().recognise(new Contact(address, name()), their);
-        }
         boolean admitted =
-                parts.fleet().admits(their, Objects.requireNonNull(connection).provenName() != null);
+                membership.admits(their, Objects.requireNonNull(connection).provenName() != null);
         if (!admitted) {
             refuse("%s and %s belong to different fleets".formatted(name(), context.name()));
         }

@@ -1,0 +1,52 @@
+package tideline.sync.link;
+
+import org.jspecify.annotations.Nullable;
+import tideline.sync.local.Memo.Contact;
+import tideline.sync.wire.Membership;
+import tideline.sync.wire.Message.Joined;
+import tideline.sync.wire.Peer;
+
+/** What the two ends of one link tell each other about the fleet that they belong to. */
+final class MembershipExchange {
+    private final Fleet fleet;
+    private final Peer peer;
+    private final @Nullable String address;
+    private Membership told;
+
+    /** @param address null if the peer dialled */
+    MembershipExchange(Fleet fleet, Peer peer, @Nullable String address) {
+        this.fleet = fleet;
+        this.peer = peer;
+        this.address = address;
+        told = fleet.membership();
+    }
+
+    /** What the peer has been told, or is about to be in a hello. */
+    Membership told() {
+        return told;
+    }
+
+    /** Must go before any request, so that a peer who turns out to be a stranger leaves before it sends a write. */
+    void tellIfChanged() {
+        Membership membership = fleet.membership();
+        if (!membership.equals(told)) {
+            told = membership;
+            peer.send(new Joined(membership));
+        }
+    }
+
+    boolean admits(Membership theirs, boolean hasCertificate) {
+        if (address != null) {
+            fleet.recognise(new Contact(address, peer.name()), theirs);
+        }
+        return fleet.admits(theirs, hasCertificate);
+    }
+
+    /** Pools what the two know of their fleet. */
+    void join(Membership theirs) {
+        fleet.join(theirs, peer.role());
+        if (address != null) {
+            fleet.remember(new Contact(address, peer.name()));
+        }
+    }
+}
