@@ -29,10 +29,10 @@ The target was 35 at 1%. In one more run the script was run 8 s into a transfer.
 **A thin link at the full rate.** 5 Mbit/s, 150 ms and 1% loss, with a depot of 4 cores taking 30,000 writes a second from 2,400 writers (`bench remote-train`), and a train
 of 2 cores. The live stream took 3.1 Mbit/s, and the train was `current` at every poll, ten a second, over 310 s outside the tunnels. It made up two tunnels of 120 s in
 119 and 118 s, at 4.7 Mbit/s, and the digests matched. Its state flickered for 2 to 6 s more, while its lag fell through the 4.5 s that `current` allows.
-This was write by write, before compacted transfers existed.
+This was write by write, before compacted transfers existed. With them, and through a proxy that loses nothing, the same gap on the same link switched to compacted and took 61 and 65 s.
 
 **Flow control was stop-and-wait.** A slow link's window shrinks to 256 KB, and a message is a megabyte or more, so the link stood idle while each was confirmed. A 10 Mbit/s
-link with a 150 ms round trip carried about 8. On the thin link only the margin above the live stream makes up a tunnel, so a tenth of the link is a third of the time. The
+link with a 150 ms round trip carried about 8. On the thin link only the margin above the live stream makes up a tunnel, so each tenth of the link matters several times over. The
 oldest unconfirmed message no longer counts against the window.
 
 ## Cuts: resume at the byte
@@ -50,11 +50,26 @@ the link lasted, and began again each time.
 Only the last was built. `bench flapping` sends the same transfer over a flapping and a steady link, and divides the steady link's bytes by the other's. Both
 directions count, with TLS and with the handshakes' maps of 2,400 writers. On one busy, shared machine, with a 40 ms round trip and fresh seeds:
 
-RESULTS
+| transfer | needed, MB | share of the bytes that were progress, each run |
+|---|---|---|
+| upload of 600,000 railway writes | 3.7 | 0.87, 0.83, 0.89 |
+| delta of a million | 9.2 | 0.94, 0.94, 0.94 |
+| snapshot of the same | 5.7 | 0.92, 0.92, 0.93 |
+| compacted transfer of 6 million, on 300,000 assets | 6.2 | **0.69, 0.63** |
+| upload of twelve 1 MiB bodies | 9.5 | 0.94, 0.95, 0.94 |
+| delta of the same | 9.5 | 0.95, 0.95, 0.94 |
+| snapshot of the same | 9.6 | 0.94, 0.94, 0.93 |
+| compacted transfer of the same, each written six times | 9.5 | 0.77, 0.74 |
+
+The target was 0.70. The compacted rows are counted strictly: the 3 MB or so of delta that cross before the switch are all taken as waste, although the writes among them
+that were logged are kept. That cost is the same whatever the transfer's size, and a steady link pays it too. Against all of the steady link's bytes, one run of each gave 1.05 and 1.14.
+The rest of the loss is mostly handshakes, at about 60 KB each.
+
+The case that showed the fault, 40,000 writes of 5.8 MB, now takes 26 to 32 s and 5.8 to 6.3 MB, in batches of 2, 200 or 10,000.
 
 **A wrong guess.** The first version kept only the frame that was under way, and its worst runs were 0.66 and 0.81. A message that has arrived whole is dropped if the link ends
 before it is logged, and on a busy machine that gap is long enough to lose 2 MB now and then. It is now kept in the same way. The logs of those two runs were not kept, so that cause
-is inferred, and then shown in the simulator. A repacking between two connections can also cost one message.
+is inferred, and then shown in the simulator. One message is also lost when the sender packs it differently the second time, as after a repacking.
 
 **Compacted transfers never began** on this link at first: 59 MB crossed write by write. The rate was known only after 1.5 s, and the source's estimate then queued behind
 4 s of writes. The policy now remembers the rate across connections, and asks before it accepts the next delta.
