@@ -56,6 +56,7 @@ directions count, with TLS and with the handshakes' maps of 2,400 writers. On on
 | delta of a million | 9.2 | 0.94, 0.94, 0.94 |
 | snapshot of the same | 5.7 | 0.92, 0.92, 0.93 |
 | compacted transfer of 6 million, on 300,000 assets | 6.2 | **0.69, 0.63** |
+| compacted transfer of 18 million, on a million assets | 19.6 | 0.84 |
 | upload of twelve 1 MiB bodies | 9.5 | 0.94, 0.95, 0.94 |
 | delta of the same | 9.5 | 0.95, 0.95, 0.94 |
 | snapshot of the same | 9.6 | 0.94, 0.94, 0.93 |
