@@ -72,7 +72,7 @@ final class QueriesBench extends Benchmark {
             }
         }
         Agreement.check(site, report);
-        if (indexes > 0) {
+        if (indexes > 0 && site.comparesDigests()) {
             compareWithScan(train.api(), report);
         }
     }

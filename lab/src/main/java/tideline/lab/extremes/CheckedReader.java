@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import tideline.lab.fleet.Api;
+import tideline.query.index.IndexDefinition;
 
 /** One client of one replica. Each method makes a call, and holds all of the answer against what was written. */
 record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputStream> pace) {
@@ -46,12 +47,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
         var listing = new Listing(writer, replica, first);
         String path = "/v1/records/" + load.collection(first) + "?limit=" + limit + "&after=" + Load.id(first - 1);
         try (JsonParser json = open(first == 0 ? path.replaceFirst("&.*", "") : path)) {
-            json.nextToken();
-            enter(json, "records");
-            int count = 0;
-            for (; json.nextToken() == JsonToken.START_OBJECT; count++) {
-                listing.addRecord(json);
-            }
+            int count = addRecords(json, listing);
             String next = text(json, "next");
             boolean isLast = json.currentToken() == JsonToken.VALUE_NULL;
             WrongAnswer.unless(
@@ -64,11 +60,31 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
         }
     }
 
+    /** Asks for every record by a condition that the load's index serves, if it is ready. */
+    void query(LoadWriter writer) throws IOException, InterruptedException {
+        Load load = writer.load();
+        var listing = new Listing(writer, replica, 0);
+        String query = "{\"collection\":\"%s\",\"selector\":{\"%s\":{\"$gte\":0}},\"limit\":1000}"
+                .formatted(load.collection(0), ReadWindow.ROUND);
+        InputStream answer = replica.post("/v1/query", query.getBytes(StandardCharsets.UTF_8));
+        try (JsonParser json = JSON.createParser(pace.apply(answer))) {
+            addRecords(json, listing);
+            enter(json, "bookmark");
+            boolean isLast = json.currentToken() == JsonToken.VALUE_NULL;
+            listing.finish(!isLast ? 0 : load.collectionEach() ? 1 : load.records());
+        }
+    }
+
     void export() throws IOException, InterruptedException {
         Map<String, Listing> listings = listAll();
         try (JsonParser json = open("/v1/export")) {
             while (json.nextToken() != null) {
-                listingOf(text(json, "collection"), listings).addRecord(json);
+                String collection = text(json, "collection");
+                if (collection.equals(IndexDefinition.COLLECTION)) {
+                    Listing.skipRest(json);
+                } else {
+                    listingOf(collection, listings).addRecord(json);
+                }
             }
         }
         writers.forEach(writer ->
@@ -81,9 +97,8 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
             json.nextToken();
             enter(json, "collections");
             while (json.nextTextValue() instanceof String name) {
-                Listing listing = listingOf(name, listings);
-                if (name.contains("-")) {
-                    listing.addName(Load.recordOf(name.substring(name.indexOf('-') + 1)));
+                if (name.contains("-") && !name.equals(IndexDefinition.COLLECTION)) {
+                    listingOf(name, listings).addName(Load.recordOf(name.substring(name.indexOf('-') + 1)));
                 } else {
                     listings.remove(name);
                 }
@@ -118,6 +133,17 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
                 }
             }
         }
+    }
+
+    /** Reads a page up to the end of its records, and returns how many there were. */
+    private static int addRecords(JsonParser page, Listing listing) throws IOException {
+        page.nextToken();
+        enter(page, "records");
+        int count = 0;
+        for (; page.nextToken() == JsonToken.START_OBJECT; count++) {
+            listing.addRecord(page);
+        }
+        return count;
     }
 
     private static void checkChange(Load load, long edit, String change) throws IOException {

@@ -50,13 +50,14 @@ final class Crowd {
     private void read(CheckedReader reader, SplittableRandom random) throws IOException, InterruptedException {
         LoadWriter writer = writers.get(random.nextInt(writers.size()));
         int record = random.nextBoolean() ? 0 : random.nextInt(writer.load().records());
-        switch (random.nextInt(logsAreWhole ? 16 : 14)) {
+        switch (random.nextInt(logsAreWhole ? 18 : 16)) {
             case 0 -> reader.export();
             case 1 -> reader.conflicts();
             case 2, 3 -> reader.collections();
             case 4, 5 -> reader.scan(writer, record, random.nextInt(1, 100));
             case 6, 7, 8 -> reader.scan(writer, record, 10_000);
-            case 14, 15 -> reader.feed(writer);
+            case 14, 15 -> reader.query(writer);
+            case 16, 17 -> reader.feed(writer);
             default -> reader.get(writer, record);
         }
     }

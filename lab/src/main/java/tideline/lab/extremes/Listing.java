@@ -27,9 +27,7 @@ final class Listing {
         text(json, "tag");
         enter(json, "conflicts");
         WrongAnswer.unless(json.nextFieldName() == null, "one writer's records have conflicts");
-        while (json.nextFieldName() != null) {
-            json.nextToken();
-        }
+        skipRest(json);
     }
 
     /** For an answer that shows only that a record exists. */
@@ -45,6 +43,14 @@ final class Listing {
     void finish(int until) {
         window.absent(next, until);
         writer.noteShownAt(replica, window.requireEarliest(writer.sent()));
+    }
+
+    /** Steps to the end of the object that the parser is in. */
+    static void skipRest(JsonParser json) throws IOException {
+        while (json.nextFieldName() != null) {
+            json.nextToken();
+            json.skipChildren();
+        }
     }
 
     static String text(JsonParser json, String member) throws IOException {

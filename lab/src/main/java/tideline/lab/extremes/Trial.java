@@ -169,7 +169,11 @@ final class Trial implements AutoCloseable {
     }
 
     private void checkAll(ReplicaProcess replica) throws IOException, InterruptedException {
-        new CheckedReader(api(replica), writers, UnaryOperator.identity()).export();
+        var reader = new CheckedReader(api(replica), writers, UnaryOperator.identity());
+        reader.export();
+        for (LoadWriter writer : writers) {
+            reader.query(writer);
+        }
         noteMemory(replica);
     }
 

@@ -86,7 +86,16 @@ public final class Api {
 
     /** The body of a successful answer that may be long, or endless. The caller closes it. */
     public InputStream stream(String path) throws IOException, InterruptedException {
-        HttpResponse<InputStream> response = open(path);
+        return bodyOf(open(path));
+    }
+
+    /** As {@link #stream}, for a call that takes a body. */
+    public InputStream post(String path, byte[] json) throws IOException, InterruptedException {
+        return bodyOf(
+                HTTP.send(request(path).POST(BodyPublishers.ofByteArray(json)).build(), BodyHandlers.ofInputStream()));
+    }
+
+    private static InputStream bodyOf(HttpResponse<InputStream> response) throws IOException {
         if (response.statusCode() == 200) {
             return response.body();
         }

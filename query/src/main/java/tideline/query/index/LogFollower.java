@@ -83,6 +83,10 @@ final class LogFollower {
             at = next - Blocks.writeCount(blocks);
             for (Block block : blocks) {
                 if (wanted.overlap(block.spans()) > held.overlap(block.spans())) {
+                    if (!held.admits(block.spans())) {
+                        // The last changes that were given out were never applied.
+                        return null;
+                    }
                     note(block.batch(), indexes, records);
                     decoded += block.writeCount();
                     passed.add(block.spans());
