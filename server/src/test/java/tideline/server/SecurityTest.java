@@ -200,7 +200,7 @@ class SecurityTest {
                         TestServer.config(dir, "depot-1", Role.DEPOT, new Security(null, false, null, true)));
                 var guarded = new TestServer(
                         TestServer.config(dir, "depot-2", Role.DEPOT, new Security(null, false, tokens, false)))) {
-            assertEquals(200, backupStatus(open, "node3:7400", ""));
+            assertEquals(200, backupStatus(open, "depot-1:7400", ""));
             assertEquals(200, backupStatus(open, "depot-1.rail.svc.cluster.local", ""));
             assertEquals(403, backupStatus(open, "evil.example:7400", ""));
             assertEquals(200, backupStatus(guarded, "any.example", "Authorization: Bearer the-admins-secret\r\n"));
