@@ -4,12 +4,8 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tideline.store.SnapshotCost;
-import tideline.sync.CatchUpMode;
 import tideline.sync.Event;
-import tideline.sync.Role;
 import tideline.sync.local.Context;
-import tideline.sync.wire.Message.EstimateWanted;
-import tideline.sync.wire.Peer;
 
 /**
  * Decides when the rest of a delta should come compacted: as a snapshot of what the missing writes changed.
@@ -42,12 +38,6 @@ public final class CompactionPolicy {
 
     public CompactionPolicy(Context context) {
         this.context = context;
-    }
-
-    boolean allowsFrom(Peer peer) {
-        return context.settings().catchUp() == CatchUpMode.AUTO
-                && peer.role() == Role.DEPOT
-                && peer.canTake(EstimateWanted.class);
     }
 
     /** Notes how a backlog is arriving. That outlives a cut, since a link that comes and goes shows little each time. */

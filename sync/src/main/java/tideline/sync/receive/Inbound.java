@@ -22,7 +22,6 @@ import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
-import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PlanChosen;
@@ -78,18 +77,11 @@ public final class Inbound {
 
     private record Receiving(Intake intake) implements Phase {}
 
-    /** What a request rested on. Another link may change the turn or the staged transfer before the answer comes. */
-    private record Question(
-            long turnRound,
-            long stagedGeneration,
-            long stagedEntries,
-            @Nullable Resume resume) {}
-
     private final Sink sink;
     private final Context context;
     private final Installation installation;
     private final StagedTransfer staged;
-    private final CompactionPolicy compaction;
+    private final CompactionSwitch compaction;
     private final Peer peer;
     private final Link link;
     private Phase phase = new Idle(false);
@@ -104,7 +96,7 @@ public final class Inbound {
         this.context = sink.context();
         this.installation = sink.installation();
         this.staged = installation.staged();
-        this.compaction = installation.compaction();
+        this.compaction = new CompactionSwitch(context, installation, peer, link::heldByPeer);
         this.peer = peer;
         this.link = link;
         this.nextAskMillis = context.nowMillis();
@@ -172,7 +164,7 @@ public final class Inbound {
         return switch (method) {
             case null -> null;
             case DELTA -> "the peer's log covers the gap";
-            case COMPACTED -> compaction.reason();
+            case COMPACTED -> installation.compaction().reason();
             case SNAPSHOT -> "the gap starts before the peer's log does";
         };
     }
@@ -207,11 +199,8 @@ public final class Inbound {
             close();
         } else if (intake instanceof DeltaReceiver delta) {
             reviewTurn(delta);
-            if (holdsTurn() && mayStageCompacted()) {
-                compaction.observe(peer.linkBytesPerSecond(), delta.bytesPerWrite());
-                if (compaction.shouldAsk(delta.missingWrites())) {
-                    peer.send(new EstimateWanted(stream, context.newest()));
-                }
+            if (holdsTurn()) {
+                compaction.watch(stream, delta);
             }
         }
     }
@@ -224,7 +213,7 @@ public final class Inbound {
             }
         } else if (holdsTurn() && !delta.hasBacklog()) {
             sink.turn().release(this);
-            compaction.onCaughtUp();
+            installation.compaction().onCaughtUp();
             context.changed();
         }
     }
@@ -242,11 +231,8 @@ public final class Inbound {
     private void ask() {
         stream++;
         nextAskMillis = context.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
-        boolean compacted = mayStageCompacted() && (compaction.isWanted() || !staged.isEmpty());
-        boolean resumes = peer.canTake(Resume.class) && !staged.isEmpty() && !staged.isComplete();
-        Resume resume = compacted || resumes ? new Resume(stream, staged.progress(), compacted) : null;
-        phase = new Asked(
-                new Question(sink.turn().round(), staged.generation(), staged.entries(), resume), false, null);
+        Resume resume = compaction.resumeFor(stream);
+        phase = new Asked(new Question(sink.turn(), staged, resume), false, null);
         if (resume != null) {
             peer.send(resume);
         }
@@ -255,18 +241,10 @@ public final class Inbound {
         peer.send(new Request(stream, newest, theirs, staged.snapshotId(), staged.snapshotChunks()));
     }
 
-    /** One that is complete already is waiting for this replica's upload, and a delta makes use of the time. */
-    private boolean mayStageCompacted() {
-        return compaction.allowsFrom(peer) && !staged.isComplete() && installation.hasRoom();
-    }
-
     private void considerCompacting(SnapshotCost cost) {
         boolean isInDelta = phase instanceof Estimating || phase instanceof Receiving(DeltaReceiver _);
         MalformedException.unless(isInDelta, "an estimate that nobody asked for");
-        // A peer that is below this replica's cutoff may not take its upload, and the install would wait for that.
-        if (mayStageCompacted()
-                && !context.isBelowCutoff(link.heldByPeer())
-                && compaction.shouldSwitch(peer.name(), missingWrites(), cost)) {
+        if (compaction.shouldSwitch(missingWrites(), cost)) {
             close();
         } else if (phase instanceof Estimating(var given)) {
             phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
@@ -274,8 +252,7 @@ public final class Inbound {
     }
 
     private void on(PlanChosen chosen) {
-        if (!(phase instanceof Asked asked && asked.question().resume() instanceof Resume resume)
-                || (chosen.plan() == Plan.TAIL && !resume.progress().needsTail())) {
+        if (!(phase instanceof Asked asked) || !asked.question().allows(chosen.plan())) {
             throw new MalformedException("a plan that nobody asked for");
         }
         phase = new Asked(asked.question(), true, chosen.plan());
@@ -317,7 +294,7 @@ public final class Inbound {
             // No cancel is sent, so the peer's lease keeps the delta possible until the turn comes.
             phase = new Idle(true);
             wakeAt(nextAskMillis);
-        } else if (stages && !isStagedAsWhenAsked(asked.question())) {
+        } else if (stages && !asked.question().stillDescribes(staged)) {
             close();
         } else {
             method = !stages ? CatchUpMethod.DELTA : belowCutoff ? CatchUpMethod.SNAPSHOT : CatchUpMethod.COMPACTED;
@@ -331,25 +308,16 @@ public final class Inbound {
                 && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));
     }
 
-    private boolean isStagedAsWhenAsked(Question question) {
-        return staged.generation() == question.stagedGeneration() && staged.entries() == question.stagedEntries();
-    }
-
     /** @param continues whether the source has taken account of what is staged */
     private void follow(Plan plan, Ruling given, boolean continues) {
         if (continues && plan != Plan.DELTA && !staged.isEmpty()) {
             context.report(new Event.TransferResumed(peer.name(), plan));
         }
         switch (plan) {
-            case DELTA -> {
-                if (mayStageCompacted()
-                        && compaction.shouldAskFirst(given.verdict().missingWrites())) {
-                    phase = new Estimating(given);
-                    peer.send(new EstimateWanted(stream, context.newest()));
-                } else {
-                    phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
-                }
-            }
+            case DELTA ->
+                phase = compaction.askFirst(stream, given.verdict().missingWrites())
+                        ? new Estimating(given)
+                        : new Receiving(new DeltaReceiver(sink, peer, link, given));
             case SNAPSHOT -> phase = new Receiving(new SnapshotReceiver(context, installation, peer, given, continues));
             case TAIL -> phase = new Receiving(new TailReceiver(staged, peer, given));
             case DIVERGED -> {
