@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is keeping old removals, so its store grows. See reclaiming.held_back_by in its status."
 
+      - alert: TidelineOldPeerAmidReclaiming
+        expr: tideline_peer_version < 3 and on (instance) tideline_reclaim_after_seconds
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.peer }} is too old for a whole snapshot, so it is refused once it has been away for longer than reclaim-after. Upgrade it."
+
       - alert: TidelineClockAhead
         expr: max(tideline_stamps_ahead_seconds) > 60
         for: 5m
