@@ -26,6 +26,9 @@ verdict. The side that knows more can answer with one bit: "I hold your head" (`
 unknown head could hide a write that it would otherwise send, and a train that has only its own writes to give asks only
 about its own writer.
 
-**A departure from the design.** Lineage was meant to grow on disk only. It is also in memory, packed, at about 70 bytes a
-restart: some 170 MB after 1,000 restarts of all 2,400 writers. Verdicts then need no IO. If restarts prove commoner than
-that, `Lineage` is the one class to put behind a cache.
+**Where it is kept.** At first the lineage was on the heap, packed, at about 70 bytes a restart, so that verdicts needed no IO. A year of daily restarts is 876,000 clocks, and it never shrinks.
+A cache in front of a table on disk would have put a miss path into every walk. Instead the same packed pages and their hash index are mapped from scratch files (`MappedPages`), and the kernel evicts the cold ones.
+One megabyte and a bit for each clock stay on the heap. A replica that is sent years of clocks saves them 5,000 at a time, as they share a lane with clients' writes.
+
+This is checked by a test with a year's clocks, but was not timed on real processes. Two costs remain that grow with the lineage: a start reads all of it, and a train that has been away for a year, with its disk intact,
+is counted by one walk on the event loop.
