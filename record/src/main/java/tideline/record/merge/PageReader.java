@@ -3,12 +3,10 @@ package tideline.record.merge;
 import java.util.Arrays;
 import java.util.List;
 import tideline.clock.ByteWriter;
-import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.record.block.Block;
 import tideline.record.block.ColumnReader;
 import tideline.record.block.Numbers;
-import tideline.record.block.TextBuffer;
 import tideline.record.block.TextColumn;
 
 /**
@@ -20,8 +18,7 @@ public final class PageReader {
 
     private record Group(EntryShape shape, List<Slice> names, List<TextColumn> columns) {}
 
-    private final Coverage claimed;
-    private final long highestStamp;
+    private final PageContext context;
     private final ColumnReader in;
     private final PageClocks clocks;
     private final TextColumn keys;
@@ -36,15 +33,9 @@ public final class PageReader {
     private int row;
     private long sizeBytes;
 
-    /**
-     * @param claimed the writes of the snapshot's map, which the entries are said to come from
-     * @param highestStamp claimed for those writes
-     * @param buffer is used only within each call, so all the pages that one thread reads can share it
-     */
-    public PageReader(byte[] packed, Heads heads, Coverage claimed, long highestStamp, TextBuffer buffer) {
-        this.claimed = claimed;
-        this.highestStamp = highestStamp;
-        in = new ColumnReader(packed, buffer);
+    public PageReader(byte[] packed, Heads heads, PageContext context) {
+        this.context = context;
+        in = new ColumnReader(packed, context.buffer());
         try (in) {
             clocks = PageClocks.readFrom(in.plain(), heads);
             rows = (int) in.plain().upTo(ColumnReader.MAX_ROWS);
@@ -73,7 +64,7 @@ public final class PageReader {
         return row < rows;
     }
 
-    /** Appends the next row's key and then its entries, and returns the size of the key. */
+    /** Appends the next row's key and then its entries, if any are wanted, and returns the size of the key. */
     public int next(ByteWriter out) {
         in.forgetTexts();
         mentions.startRow();
@@ -121,19 +112,16 @@ public final class PageReader {
     private void appendVersion(EntryShape shape, List<TextColumn> columns, ByteWriter out) {
         TagColumns own = tags[shape.kind()];
         own.takeStamped();
-        MalformedException.unless(own.stamp >= 0 && own.stamp <= highestStamp, "illegal stamp");
+        MalformedException.unless(own.stamp >= 0 && own.stamp <= context.highestStamp(), "illegal stamp");
         int valuesSize = values.next(own.clock, own.stamp, columns);
         count(valuesSize);
-        Version.writeHead(
-                shape.kind(),
-                own.stamp,
-                claimedClock(own),
-                own.tick,
-                shape.names().size(),
-                valuesSize,
-                out);
-        shape.names().writeTo(out);
-        values.writeTo(out);
+        long clock = claimedClock(own);
+        if (context.wants(clock, own.tick)) {
+            Version.writeHead(
+                    shape.kind(), own.stamp, clock, own.tick, shape.names().size(), valuesSize, out);
+            shape.names().writeTo(out);
+            values.writeTo(out);
+        }
     }
 
     /** What a removal reaches need not be claimed, since no block is asked that either. */
@@ -142,9 +130,11 @@ public final class PageReader {
         TagColumns remover = tags[TagColumns.REMOVERS];
         remover.take();
         reached.take();
-        for (Slice field : fields) {
-            new Removal(clocks.id(reached.clock), reached.tick, claimedClock(remover), remover.tick, field)
-                    .writeTo(out);
+        long removerClock = claimedClock(remover);
+        if (context.wants(removerClock, remover.tick)) {
+            for (Slice field : fields) {
+                new Removal(clocks.id(reached.clock), reached.tick, removerClock, remover.tick, field).writeTo(out);
+            }
         }
     }
 
@@ -152,7 +142,9 @@ public final class PageReader {
     private long claimedClock(TagColumns taken) {
         long id = clocks.id(taken.clock);
         MalformedException.unless(
-                taken.tick > 0 && (clocks.isBelowHead(taken.clock, taken.tick) || claimed.covers(id, taken.tick)),
+                taken.tick > 0
+                        && (clocks.isBelowHead(taken.clock, taken.tick)
+                                || context.claimed().covers(id, taken.tick)),
                 "an entry is beyond the snapshot's map");
         return id;
     }

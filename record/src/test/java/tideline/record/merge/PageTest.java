@@ -22,7 +22,6 @@ import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
-import tideline.record.block.TextBuffer;
 
 class PageTest {
     private static final long LAST_TICK = 1_000_000;
@@ -114,7 +113,7 @@ class PageTest {
         lineage.add(new Clock(OLD_CLOCK, "restarted", List.of()));
         lineage.add(new Clock(0, "restarted", List.of(new Tag(OLD_CLOCK, OLD_CLOCKS_LAST_TICK))));
         PageReader page =
-                new PageReader(packed, new Heads(MAP), new Coverage(lineage, MAP), Long.MAX_VALUE, new TextBuffer());
+                new PageReader(packed, new Heads(MAP), new PageContext(new Coverage(lineage, MAP), Long.MAX_VALUE));
         for (ByteWriter sent : rows) {
             ByteWriter row = new ByteWriter();
             int keySize = page.next(row);

@@ -14,7 +14,7 @@ import tideline.store.run.Cursor;
 import tideline.store.run.Keys;
 
 /**
- * The rows of consecutive pages from a peer, provided that their keys are legal and ascend. It decodes a batch at a
+ * The rows of consecutive pages from a peer that have any entries, provided that their keys are legal and ascend. It decodes a batch at a
  * time, since a page's columns would not stay in the cache while dozens of other pages took turns with it.
  */
 final class CheckedRows extends Cursor {
@@ -40,12 +40,14 @@ final class CheckedRows extends Cursor {
 
     @Override
     public boolean next() {
-        if (nextRow == rows && !decodeBatch()) {
-            return false;
+        while (nextRow < rows || decodeBatch()) {
+            int at = 2 * nextRow++;
+            show(batch.buffer(), bounds[at], bounds[at + 1], bounds[at + 2]);
+            if (stateSize() > 0) {
+                return true;
+            }
         }
-        int at = 2 * nextRow++;
-        show(batch.buffer(), bounds[at], bounds[at + 1], bounds[at + 2]);
-        return true;
+        return false;
     }
 
     private boolean decodeBatch() {

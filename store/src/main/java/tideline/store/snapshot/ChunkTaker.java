@@ -14,8 +14,8 @@ import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.block.Block;
-import tideline.record.block.TextBuffer;
 import tideline.record.merge.Heads;
+import tideline.record.merge.PageContext;
 import tideline.record.merge.PageReader;
 import tideline.store.run.Cursor;
 import tideline.store.snapshot.Chunk.Kind;
@@ -50,7 +50,7 @@ final class ChunkTaker {
         this.tables = tables;
         this.store = store;
         this.jobs = jobs;
-        this.shards = new ShardMerger(() -> new Coverage(lineage, map), tables, jobs, mergeBytes);
+        this.shards = new ShardMerger(map, tables, jobs, mergeBytes);
     }
 
     void add(byte[] bytes) {
@@ -102,7 +102,7 @@ final class ChunkTaker {
         String name = "%016x-%d".formatted(snapshot, pagesTaken);
         pages.clear();
         pagesBytes = 0;
-        jobs.start(() -> tables.write(name, () -> rowsOf(packed)));
+        jobs.start(() -> tables.write(name, () -> rowsOf(packed, tables.contextFor(map, highestStamp))));
     }
 
     private void take(Kind kind, byte[] payload) {
@@ -130,7 +130,7 @@ final class ChunkTaker {
         if (!new Coverage(lineage, tables.held()).covers(theirs)) {
             reclaimed = theirs;
             // An empty store has no value that could have been removed.
-            var whole = new SnapshotJoiner.Snapshot(snapshot, theirs, fromKey, page -> rowsOf(List.of(page)));
+            var whole = new SnapshotJoiner.Snapshot(snapshot, theirs, fromKey, this::allRowsOf);
             joiner = tables.held().isEmpty() ? null : new SnapshotJoiner(whole, tables, jobs, store);
         }
     }
@@ -167,11 +167,13 @@ final class ChunkTaker {
         ended = true;
     }
 
-    private Cursor rowsOf(List<byte[]> packed) {
-        Coverage claimed = new Coverage(lineage, map);
-        TextBuffer buffer = new TextBuffer();
+    private Cursor allRowsOf(byte[] page) {
+        return rowsOf(List.of(page), new PageContext(new Coverage(lineage, map), highestStamp));
+    }
+
+    private Cursor rowsOf(List<byte[]> packed, PageContext context) {
         return new CheckedRows(packed.stream()
-                .map(page -> new PageReader(page, heads, claimed, highestStamp, buffer))
+                .map(page -> new PageReader(page, heads, context))
                 .iterator());
     }
 }

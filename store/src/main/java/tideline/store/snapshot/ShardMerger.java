@@ -4,14 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
-import tideline.record.block.TextBuffer;
 import tideline.record.merge.Heads;
+import tideline.record.merge.PageContext;
 import tideline.record.merge.PageReader;
 import tideline.store.run.Cursor;
 import tideline.store.run.MergedCursor;
@@ -32,7 +31,7 @@ public final class ShardMerger {
 
     private record Page(Heads heads, byte[] packed, int number) {}
 
-    private final Supplier<Coverage> claimed;
+    private final ClockMap snapshotMap;
     private final StagedTables tables;
     private final TableJobs jobs;
     private final long mergeBytes;
@@ -41,12 +40,9 @@ public final class ShardMerger {
     private long waitingBytes;
     private int pages;
 
-    /**
-     * @param claimed makes a coverage of the snapshot's map
-     * @param mergeBytes how much of the heap one merge may take
-     */
-    ShardMerger(Supplier<Coverage> claimed, StagedTables tables, TableJobs jobs, long mergeBytes) {
-        this.claimed = claimed;
+    /** @param mergeBytes how much of the heap one merge may take */
+    ShardMerger(ClockMap snapshotMap, StagedTables tables, TableJobs jobs, long mergeBytes) {
+        this.snapshotMap = snapshotMap;
         this.tables = tables;
         this.jobs = jobs;
         this.mergeBytes = mergeBytes;
@@ -71,7 +67,8 @@ public final class ShardMerger {
         ClockMap map = ClockMap.readFrom(in);
         in.expectEnd();
         // A page's reader takes the word of its map for which writes the snapshot has.
-        MalformedException.unless(claimed.get().covers(map), "a page's map is beyond the snapshot's");
+        MalformedException.unless(
+                new Coverage(tables.lineage(), snapshotMap).covers(map), "a page's map is beyond the snapshot's");
         MalformedException.unless(
                 headsByNumber.put(number, new Heads(map)) == null && headsByNumber.size() <= MAX_PAGE_MAPS,
                 "too many maps");
@@ -104,12 +101,11 @@ public final class ShardMerger {
 
     /** Pages that do not fit the heap together make several files, and the merge operator finishes the job. */
     private void merge(List<Page> taken, long snapshot, long highestStamp) {
-        Coverage coverage = claimed.get();
-        TextBuffer buffer = new TextBuffer();
+        PageContext context = tables.contextFor(snapshotMap, highestStamp);
         List<Cursor> open = new ArrayList<>();
         long heapBytes = 0;
         for (Page page : taken) {
-            PageReader reader = new PageReader(page.packed(), page.heads(), coverage, highestStamp, buffer);
+            PageReader reader = new PageReader(page.packed(), page.heads(), context);
             open.add(new CheckedRows(List.of(reader).iterator()));
             heapBytes += reader.heapBytes() + 2 * CheckedRows.BATCH_BYTES;
             if (heapBytes >= mergeBytes || page.equals(taken.getLast())) {

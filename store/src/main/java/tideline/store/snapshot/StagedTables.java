@@ -5,13 +5,14 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.Lineage;
+import tideline.record.merge.PageContext;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Cursor;
 
 /**
  * The way by which a snapshot's rows become staged files. From any thread.
  *
- * <p>A source may send more than was asked for. An entry that the store has had before is dropped here, since the store
+ * <p>A source may send more than was asked for. An entry that the store has had before is dropped as it is read, since the store
  * may have reclaimed the removal that did away with it, and it would come back to life.
  *
  * @param held what the store had applied when the transfer began, which covers its reclaimed map until the transfer
@@ -21,9 +22,13 @@ record StagedTables(Staging staging, Lineage lineage, ClockMap held) {
 
     /** @param name stands for these rows and no others */
     void write(String name, Supplier<Cursor> rows) {
-        staging.writeCached(
-                "%s-%x".formatted(name, held.hashCode()),
-                () -> held.isEmpty() ? rows.get() : new UnheldRows(rows.get(), horizonOf(held)));
+        staging.writeCached("%s-%x".formatted(name, held.hashCode()), rows);
+    }
+
+    /** For reading the rows that are to be written, from the pages of a snapshot. */
+    PageContext contextFor(ClockMap snapshotMap, long highestStamp) {
+        PageContext context = new PageContext(new Coverage(lineage, snapshotMap), highestStamp);
+        return held.isEmpty() ? context : context.leavingOut(horizonOf(held));
     }
 
     Horizon horizonOf(ClockMap map) {

@@ -13,10 +13,16 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
-import tideline.record.block.TextBuffer;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
 import tideline.record.merge.Heads;
+import tideline.record.merge.PageContext;
 import tideline.record.merge.PageReader;
 import tideline.record.merge.PageWriter;
+import tideline.record.merge.RecordState;
 import tideline.store.run.Keys;
 
 class CheckedRowsTest {
@@ -38,12 +44,16 @@ class CheckedRowsTest {
     }
 
     private static int countRows(int before, byte[] lastKey) {
-        Heads heads = new Heads(ClockMap.EMPTY);
+        Tag tag = new Tag(1, 1);
+        ClockMap map = ClockMap.of(List.of(tag));
+        byte[] state = RecordState.of(new Write(tag, 0, Op.PUT, Merge.KEEP, new Key("c", "any"), List.of(), List.of()))
+                .bytes();
+        Heads heads = new Heads(map);
         PageWriter page = new PageWriter(heads, new ByteWriter());
         Stream.concat(IntStream.range(0, before).mapToObj(row -> Keys.of("c", idOf(row))), Stream.of(lastKey))
-                .forEach(key -> page.add(key, 0, key.length, key, 0, 0));
-        Coverage nothing = new Coverage(new Lineage(), ClockMap.EMPTY);
-        CheckedRows rows = new CheckedRows(List.of(new PageReader(page.pack(), heads, nothing, 0, new TextBuffer()))
+                .forEach(key -> page.add(key, 0, key.length, state, 0, state.length));
+        Coverage claimed = new Coverage(new Lineage(), map);
+        CheckedRows rows = new CheckedRows(List.of(new PageReader(page.pack(), heads, new PageContext(claimed, 0)))
                 .iterator());
         int count = 0;
         while (rows.next()) {

@@ -23,10 +23,10 @@ import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
-import tideline.record.block.TextBuffer;
 import tideline.record.merge.Entries;
 import tideline.record.merge.Heads;
 import tideline.record.merge.Origin;
+import tideline.record.merge.PageContext;
 import tideline.record.merge.PageReader;
 import tideline.record.merge.PageWriter;
 import tideline.record.merge.RecordState;
@@ -98,7 +98,7 @@ class ChunkFuzzTest {
     }
 
     private static PageReader unpack(byte[] packed) {
-        return new PageReader(packed, new Heads(MAP), new Coverage(new Lineage(), MAP), 1L << 40, new TextBuffer());
+        return new PageReader(packed, new Heads(MAP), new PageContext(new Coverage(new Lineage(), MAP), 1L << 40));
     }
 
     private static byte[] pageOf(int writes) {
