@@ -36,7 +36,7 @@ and is safe because nothing has been sent. Feeds do the same with blocks, and re
 **When there is no room to spool** (2 GiB are in use, or the disk has under 256 MB free) everything falls back to waiting for the client, with the permit held.
 Only then can a client be in another's way, and only then is one dropped for stalling 3 s.
 
-**A wrong guess.** We meant to cure the stalled writes with more `Thread.yield`. But one step of a cursor can be a native call or the merge of a huge record,
+**Why not yield?** The obvious cure for the stalled writes was more `Thread.yield`. But one step of a cursor can be a native call or the merge of a huge record,
 and neither yields. So these reads left the carrier threads altogether, for platform threads that the kernel pre-empts.
 
 ## The lineage
@@ -45,3 +45,20 @@ The same check suspected the change feed of walking the whole lineage, and had s
 but the feed was the lesser user: the *verdict* counts what a requester lacks, on the loop, and an empty one lacks every clock that ever was. Each clock now
 stores how many writes its ancestors made (8 bytes, or 19 MB for a year of daily restarts), so a writer of whom nothing is held costs one step.
 `VerdictTest` measures the work by allocation: it was 49 MB for 100,000 clocks.
+
+## What the generative test found
+
+Mending six cases says little about the seventh, so `tideline rig extremes` draws loads at random and runs them on a 256 MB heap. `9e0b540` ran out of memory on four
+seeds of four, with loads of 30 MB. So did our own build at first, with every listed case mended. We read the heap dumps:
+
+| what failed | why | mended by |
+|---|---|---|
+| a train, in a catch-up | Every budget was a share of the heap, but the largest batch and a block in each stage cost the same on any heap. The shares left no room for them. | keeping 208 MB back before sharing, and scaling two per-thread buffers (`144ac73`) |
+| a train, decoding one block for a feed | A block could hold 500,000 distinct field names, and its reader takes 200 bytes for each: 100 MB on every thread that meets it. | closing a block at 32,768 names (`33c514d`) |
+| every short read, for minutes | One record of seven million fields was being merged, with the only permit held, and a read could be abandoned only between records. | checking the limit at each stretch of a large record (`144ac73`) |
+| a client that was cut off after 3 s | We asked Netty whether a write would block, and its answer flickers while a message is handed to the event loop. So a feed sometimes waited for its client with a permit held. | counting unsent messages ourselves (`d51fcf0`) |
+
+The first mend broke an older test: a replica on a full disk could no longer replay as much as it had held. A start may now use three fifths of the heap, as before.
+
+**What remains.** A record of millions of fields takes minutes to read on a small heap, since the passes over it grow as the window shrinks, and other *long* reads queue
+behind it. A 16 MiB batch of one-byte fields takes about 150 MB as objects, so heaps much under 256 MB are safe only from ordinary requests.

@@ -54,10 +54,13 @@ final class Writes {
         List<Tag> tags =
                 save(BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge));
         int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
+        // These wait for however long the client takes to read them, outside any budget, so they are packed.
+        long clock = tags.isEmpty() ? 0 : tags.getFirst().clock();
+        long[] ticks = tags.stream().mapToLong(Tag::tick).toArray();
         return JsonOutput.object(status, json -> {
             json.writeArrayFieldStart("tags");
-            for (Tag tag : tags) {
-                json.writeString(lineage.format(tag));
+            for (long tick : ticks) {
+                json.writeString(lineage.format(new Tag(clock, tick)));
             }
             json.writeEndArray();
         });

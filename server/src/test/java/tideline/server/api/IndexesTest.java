@@ -90,6 +90,25 @@ class IndexesTest {
         assertTrue(answeredByIndex > 50, "only " + answeredByIndex + " answers came from an index");
     }
 
+    @Test
+    void aLateReadingThatLosesToANewerValueIsListedAsAConflict() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            assertEquals(List.of(), conflicts(depot));
+            String late;
+            try (var alone = TestServer.train(dir, "train-1")) {
+                late = alone.call("PATCH", "/v1/records/c/1?merge=latest", "{\"a\":1}")
+                        .tag();
+            }
+            Thread.sleep(2); // Only the wall clock can rank two writes that know nothing of each other.
+            depot.put("/v1/records/c/1", "{\"a\":2}").expect(200);
+            assertEquals(List.of(), conflicts(depot));
+            try (var _ = TestServer.train(dir, "train-1", depot.listenAddress())) {
+                depot.get("/v1/status?timeout=60s&wait_for=" + late).expect(200);
+                assertEquals(List.of("1"), conflicts(depot));
+            }
+        }
+    }
+
     private void compareAlone(String name) throws Exception {
         try (var alone = TestServer.train(dir, name)) {
             compare(alone);
