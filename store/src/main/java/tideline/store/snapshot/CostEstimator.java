@@ -25,7 +25,7 @@ public final class CostEstimator {
     /** Asking how far a sample has got costs as much as reading some dozens of rows. */
     private static final int CHECK_EVERY_BYTES = 64 << 10;
 
-    // Fitted to snapshots of several record shapes and gaps. See journal/prepared-snapshots.md.
+    // Fitted to snapshots of the railway, for several gaps. See journal/prepared-snapshots.md.
     private static final long NANOS_PER_ROW_READ = 500;
     private static final long NANOS_PER_BYTE_READ = 2;
     private static final long NANOS_PER_BYTE_PACKED = 10;
