@@ -12,6 +12,7 @@ from harness.link import Link
 from harness.web import call, ndjson
 
 TIDELINE = os.environ.get("AUDIT_TIDELINE", str(Path(__file__).resolve().parents[2] / "bin" / "tideline"))
+PREVIOUS = os.environ.get("AUDIT_PREVIOUS")  # bin/tideline of the previous release
 CONVERGENCE_SECONDS = 60
 
 
@@ -31,7 +32,7 @@ class Replica:
         self.fleet, self.label, self.name, self.role, self.flags = fleet, label, label, role, list(flags)
         port = 14000 + 2 * len(fleet.replicas)
         self.http, self.listen = (fleet.host, port), (fleet.host, port + 1)
-        self.data = fleet.folder / label
+        self.program, self.data = TIDELINE, fleet.folder / label
         self.output = fleet.folder / f"{label}.out"
         self.links, self.environment, self.disk, self.process = {}, {}, f"{label}#0", None
 
@@ -53,7 +54,7 @@ class Replica:
     def launch(self, arguments=None):
         with open(self.output, "a") as output:
             self.process = subprocess.Popen(
-                [TIDELINE, "serve", *(self.arguments() if arguments is None else arguments)],
+                [self.program, "serve", *(self.arguments() if arguments is None else arguments)],
                 stdout=output, stderr=output, env={**os.environ, **self.environment})
         return self
 
@@ -109,6 +110,9 @@ class Replica:
 
     def status(self):
         return self.get("/v1/status").json
+
+    def logged(self, text):
+        return self.output.read_text().count(text)
 
     def state(self):
         return self.get("/health").state

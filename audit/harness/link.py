@@ -25,6 +25,7 @@ class Link:
     def __init__(self, host, target, on_change):
         self.target, self.on_change = target, on_change
         self.blocked, self.refusing, self.bytes_per_second = set(), False, None
+        self.piece = 4096  # What a slow link passes at a time. A busy checker cannot keep a high rate with small pieces.
         self.carried = {"up": 0, "down": 0}
         self.sockets = []
         self.listener = socket.create_server((host, 0))
@@ -68,7 +69,7 @@ class Link:
 
     def _pump(self, source, sink, way):
         with contextlib.suppress(OSError):
-            while data := source.recv(4096 if self.bytes_per_second else 65536):
+            while data := source.recv(self.piece if self.bytes_per_second else 65536):
                 self._wait_while_blocked(way)
                 if rate := self.bytes_per_second:
                     time.sleep(len(data) / rate)

@@ -64,7 +64,8 @@ class Editors:
         return status["unsent_writes"] == status["log"]["leases"] == 0
 
     def compare(self, replica):
-        shown = {int(r["id"]): r for r in map(json.loads, replica.get("/v1/export").raw.splitlines())}
+        export = map(json.loads, replica.get("/v1/export").raw.splitlines())
+        shown = {int(r["id"]): r for r in export if r["collection"] == "m"}
         for number in range(RECORDS):
             held, found = self.held[replica][number], shown.get(number)
             expected = model.record(held)
@@ -76,7 +77,11 @@ class Editors:
                              f"{sorted(held, key=lambda write: -write.stamp)}")
         for number in self.random.sample(range(RECORDS), 30):
             read = replica.get(f"/v1/records/m/{number}")
-            self.trial.equal("records", {"collection": "m", **read.json} if read.status == 200 else None, shown.get(number), "GET")
+            found = {"collection": "m", **read.json} if read.status == 200 else None
+            if found:  # The one field that exports leave out.
+                written = found.pop("written_at_millis") / 1000
+                self.trial.check("records", self.trial.fleet.history[0]["at"] <= written <= read.ended, f"written at {written}")
+            self.trial.equal("records", found, shown.get(number), "GET")
         listed = [record["id"] for record in pages(replica, "/v1/conflicts?", 17)]
         self.trial.equal("paging", listed, [r["id"] for r in shown.values() if r["conflicts"]], "the list of conflicts")
 
