@@ -14,7 +14,10 @@ public interface View extends AutoCloseable {
     /** Of all those writes, including any that left no value behind. */
     long highestStamp();
 
-    /** A record's entries, which tell whether it is large before any work is spent on merging them. */
+    /**
+     * A record's entries, which tell whether it is large before any work is spent on merging them.
+     * The store's own views let several threads do this at once.
+     */
     StoredRecord find(Key key);
 
     /** A large record can be read only until this view is closed. */

@@ -28,6 +28,10 @@ record Checkpoint(ClockMap complete, Map<Long, Build> builds) {
         static final Build START = new Build(false, null, 0);
     }
 
+    Build buildOf(long index) {
+        return builds.getOrDefault(index, Build.START);
+    }
+
     Checkpoint at(ClockMap map) {
         return new Checkpoint(map, builds);
     }

@@ -2,13 +2,10 @@ package tideline.query.index;
 
 import static java.util.stream.Collectors.toMap;
 
-import java.util.BitSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
@@ -16,8 +13,6 @@ import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.query.index.Checkpoint.Build;
-import tideline.record.Key;
-import tideline.record.Merged;
 import tideline.store.View;
 
 /**
@@ -65,7 +60,7 @@ final class IndexUpdater {
     }
 
     Build buildOf(long index) {
-        return progress.builds().getOrDefault(index, Build.START);
+        return progress.buildOf(index);
     }
 
     boolean has(long index) {
@@ -118,7 +113,7 @@ final class IndexUpdater {
                 restart(view);
                 save(batch);
             } else {
-                changes.records().forEach((key, changed) -> update(key, changed, view, batch));
+                new EntryRefresher(indexes, progress, files, view, batch).refresh(changes.records());
                 progress = progress.at(changes.upTo());
                 batch.commit();
             }
@@ -165,45 +160,6 @@ final class IndexUpdater {
         progress = new Checkpoint(view.applied(), indexes.stream().collect(toMap(Index::id, _ -> Build.START)));
         follower = new LogFollower(log, lineage, view.applied());
         conflicts.noteUnseenWrites(view.highestStamp());
-    }
-
-    /** Reads no more than it must: the indexes that a write left alone are looked at only if its record may be new. */
-    private void update(Key key, BitSet changed, View view, IndexBatch batch) {
-        var before = new IdentityHashMap<Index, byte @Nullable []>();
-        changed.stream().mapToObj(indexes::get).forEach(index -> before.put(index, entriesOf(key, index)));
-        boolean wasListed = before.entrySet().stream().anyMatch(entry -> isProof(entry.getKey(), entry.getValue()));
-        for (Index index : indexes) {
-            if (!wasListed
-                    && index instanceof FieldIndex
-                    && index.covers(key.collection())
-                    && !before.containsKey(index)) {
-                byte[] entries = entriesOf(key, index);
-                wasListed = isProof(index, entries);
-                if (!wasListed) {
-                    before.put(index, entries);
-                }
-            }
-        }
-        if (!before.isEmpty()) {
-            Merged record = view.get(key);
-            before.forEach((index, entries) -> batch.replace(
-                    index.id(),
-                    IndexFiles.recordKey(index, key),
-                    entries,
-                    record == null ? null : IndexBatch.encode(index.entriesOf(record))));
-            batch.commitIfLarge();
-        }
-    }
-
-    /** Whether these entries prove that their record existed. An index that is being built again may have stale ones. */
-    private boolean isProof(Index index, byte @Nullable [] entries) {
-        return entries != null
-                && index instanceof FieldIndex
-                && buildOf(index.id()).isDone();
-    }
-
-    private byte @Nullable [] entriesOf(Key key, Index index) {
-        return files.get(IndexFiles.recordKey(index, key));
     }
 
     private void save(IndexBatch batch) {
