@@ -58,6 +58,9 @@ seeds of four, with loads of 30 MB. So did our own build at first, with every li
 | every short read, for minutes | One record of seven million fields was being merged, with the only permit held, and a read could be abandoned only between records. | checking the limit at each stretch of a large record (`144ac73`) |
 | a client that was cut off after 3 s | We asked Netty whether a write would block, and its answer flickers while a message is handed to the event loop. So a feed sometimes waited for its client with a permit held. | counting unsent messages ourselves (`d51fcf0`) |
 
+The third showed as a request that timed out after two minutes, and we at first raised that limit too, and shrank the suite's short form. A reviewer objected, rightly.
+Both are back as they were, and scheduled reads got a window nearly seven times as large, so that a wide record takes fewer passes.
+
 The first mend broke an older test: a replica on a full disk could no longer replay as much as it had held. A start may now use three fifths of the heap, as before.
 
 **What remains.** A record of millions of fields takes minutes to read on a small heap, since the passes over it grow as the window shrinks, and other *long* reads queue

@@ -27,7 +27,12 @@ final class Listing {
         text(json, "tag");
         enter(json, "conflicts");
         WrongAnswer.unless(json.nextFieldName() == null, "one writer's records have conflicts");
-        skipRest(json);
+        String member = json.nextFieldName();
+        if ("written_at_millis".equals(member)) {
+            WrongAnswer.unless(json.nextLongValue(0) > 0, "a record has no time of writing");
+            member = json.nextFieldName();
+        }
+        WrongAnswer.unless(member == null, "a record has a member too many");
     }
 
     /** For an answer that shows only that a record exists. */

@@ -66,7 +66,7 @@ final class LoadWriter {
     /** Once all is written. */
     void awaitShownAt(Api replica) throws IOException, InterruptedException {
         int status = 503;
-        for (int minutes = 0; status == 503 && minutes < 30; minutes++) {
+        for (int minutes = 0; status == 503 && minutes < 10; minutes++) {
             status = replica.get("/v1/clocks?timeout=60s&wait_for=" + lastTag).status();
         }
         WrongAnswer.unless(status == 200, "%s never reached %s", load.name(), replica.url());

@@ -3,7 +3,6 @@ package tideline.lab.extremes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import tideline.lab.fleet.Api;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
@@ -61,7 +59,7 @@ final class Trial implements AutoCloseable {
     /** Returns a summary if all was well. */
     String run() throws IOException, InterruptedException, ExecutionException {
         together(List.of(depot::start, train::start));
-        api(train).get("/v1/status?wait_for=current&timeout=60s").json();
+        train.api().get("/v1/status?wait_for=current&timeout=60s").json();
 
         link.cut();
         link.reset();
@@ -73,11 +71,11 @@ final class Trial implements AutoCloseable {
         noteMemory(train);
         train.kill();
         train.wipe();
-        writers.forEach(writer -> writer.noteWiped(api(train)));
+        writers.forEach(writer -> writer.noteWiped(train.api()));
         link.cut();
         train.start();
         run(Phase.SNAPSHOT, List.of(depot, train));
-        WrongAnswer.unless(api(train).status().at("/received/snapshots").asInt() > 0, "there was no snapshot");
+        WrongAnswer.unless(train.api().status().at("/received/snapshots").asInt() > 0, "there was no snapshot");
 
         together(List.of(() -> checkAll(depot), () -> checkAll(train)));
         WrongAnswer.unless(digest(depot).equals(digest(train)), "the digests differ");
@@ -118,10 +116,10 @@ final class Trial implements AutoCloseable {
         for (ReplicaProcess home : homes) {
             Load load = Load.draw("load" + writers.size(), (long) size.loadMegabytes() << 20, random);
             progress.accept(phase + ", at the " + home.spec().name() + ": " + load);
-            writers.add(new LoadWriter(load, api(home)));
+            writers.add(new LoadWriter(load, home.api()));
             writing.add(writers.getLast()::writeAll);
         }
-        var crowd = new Crowd(List.of(api(depot), api(train)), List.copyOf(writers), phase != Phase.SNAPSHOT);
+        var crowd = new Crowd(List.of(depot.api(), train.api()), List.copyOf(writers), phase != Phase.SNAPSHOT);
         List<Callable<Integer>> tasks = new ArrayList<>();
         for (int i = 0; i < size.clients(); i++) {
             tasks.add(crowd.client(random.split()));
@@ -152,24 +150,24 @@ final class Trial implements AutoCloseable {
 
     private void awaitLogCut() throws IOException, InterruptedException {
         for (int polls = 0;
-                api(depot).get("/v1/clocks").json().required("oldest").isEmpty();
+                depot.api().get("/v1/clocks").json().required("oldest").isEmpty();
                 polls++) {
             WrongAnswer.unless(polls < 6_000, "the depot never cut its log");
             // Only a sealed segment is cut, and only a write seals one.
-            api(depot).send("DELETE", "/v1/records/none/none", new byte[0]).json();
+            depot.api().send("DELETE", "/v1/records/none/none", new byte[0]).json();
             Thread.sleep(50);
         }
     }
 
     private void awaitAllShown() throws IOException, InterruptedException {
         for (LoadWriter writer : writers) {
-            writer.awaitShownAt(api(depot));
-            writer.awaitShownAt(api(train));
+            writer.awaitShownAt(depot.api());
+            writer.awaitShownAt(train.api());
         }
     }
 
     private void checkAll(ReplicaProcess replica) throws IOException, InterruptedException {
-        var reader = new CheckedReader(api(replica), writers, UnaryOperator.identity());
+        var reader = new CheckedReader(replica.api(), writers, UnaryOperator.identity());
         reader.export();
         for (LoadWriter writer : writers) {
             reader.query(writer);
@@ -187,13 +185,8 @@ final class Trial implements AutoCloseable {
                 bytes >> 20);
     }
 
-    /** A huge record may cost any amount of time, so only a replica that is stuck should meet the time-out. */
-    private static Api api(ReplicaProcess replica) {
-        return new Api(replica.spec().http(), Duration.ofMinutes(30));
-    }
-
     private static String digest(ReplicaProcess replica) throws IOException, InterruptedException {
-        return api(replica).get("/v1/digest").json().required("digest").asText();
+        return replica.api().get("/v1/digest").json().required("digest").asText();
     }
 
     private void together(List<Work> jobs) throws InterruptedException, ExecutionException {

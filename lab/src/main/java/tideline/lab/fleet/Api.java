@@ -40,14 +40,8 @@ public final class Api {
             .build();
 
     private final String url;
-    private final Duration timeout;
 
     public Api(InetSocketAddress address) {
-        this(address, TIMEOUT);
-    }
-
-    public Api(InetSocketAddress address, Duration timeout) {
-        this.timeout = timeout;
         this.url = "http://" + ReplicaSpec.text(address);
     }
 
@@ -125,7 +119,7 @@ public final class Api {
     }
 
     private HttpRequest.Builder request(String path) {
-        return HttpRequest.newBuilder(URI.create(url + path)).timeout(timeout);
+        return HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT);
     }
 
     private static Answer send(HttpRequest request) throws IOException, InterruptedException {

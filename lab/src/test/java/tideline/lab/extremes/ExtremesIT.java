@@ -10,6 +10,6 @@ class ExtremesIT {
     @Test
     @Timeout(300)
     void replicasOnASmallHeapOutliveExtremeRecordsAndSlowClients() {
-        assertEquals(0, Main.run("rig", "extremes", "--heap", "128", "--load", "1", "--clients", "12"));
+        assertEquals(0, Main.run("rig", "extremes", "--heap", "128", "--load", "4", "--clients", "12"));
     }
 }

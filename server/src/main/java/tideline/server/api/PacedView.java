@@ -38,6 +38,9 @@ final class PacedView implements View {
         }
     }
 
+    /** Only a few of these reads run at once, so each can take a wide record in fewer, larger passes than the store does. */
+    private static final long WINDOW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 24, 1 << 20, 64 << 20);
+
     private final View view;
     private final Pace pace;
     private final List<RecordCursor> open = new ArrayList<>();
@@ -82,9 +85,11 @@ final class PacedView implements View {
     /** Merging a large record can take minutes. It cannot pause, since it holds memory, but it can be given up. */
     private StoredRecord interruptible(StoredRecord record) {
         return record instanceof LargeRecord large
-                ? new LargeRecord(large.sources().stream()
-                        .<EntrySource>map(InterruptibleSource::new)
-                        .toList())
+                ? new LargeRecord(
+                        large.sources().stream()
+                                .<EntrySource>map(InterruptibleSource::new)
+                                .toList(),
+                        WINDOW_BYTES)
                 : record;
     }
 

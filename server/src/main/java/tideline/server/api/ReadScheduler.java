@@ -29,7 +29,8 @@ import tideline.store.View;
  * <p>Both run on platform threads, which the kernel pre-empts. Writes share a few carrier threads, which it does not.
  */
 final class ReadScheduler {
-    private static final int MAX_STREAMED = 64;
+    static final int MAX_STREAMED = 64;
+
     private static final long MAX_BUFFERED_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_BUFFERED_BYTES = 64 << 20;
     private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();

@@ -24,7 +24,7 @@ import tideline.sync.Role;
 /** Holds indexes to scans, whatever happens to the replica. {@code -Drounds=N} makes it longer, {@code -Dseed} repeats. */
 @Timeout(1200)
 class IndexesTest {
-    private static final int ROUNDS = Integer.getInteger("rounds", 2);
+    private static final int ROUNDS = Integer.getInteger("rounds", 3);
 
     private final long seed = Long.getLong("seed", new Random().nextLong());
     private final RandomQueries random = new RandomQueries(new Random(seed));
@@ -87,7 +87,7 @@ class IndexesTest {
             damage(indexes);
             compareAlone("train-1");
         }
-        assertTrue(answeredByIndex > 50, "only " + answeredByIndex + " answers came from an index");
+        assertTrue(answeredByIndex > 100, "only " + answeredByIndex + " answers came from an index");
     }
 
     @Test
@@ -146,10 +146,10 @@ class IndexesTest {
 
     /** The first answers come while the indexes are still behind, or being built. */
     private void compare(TestServer server) throws Exception {
-        for (int i = 0; i < 10 * ROUNDS; i++) {
+        for (int i = 0; i < 40; i++) {
             RandomQueries.Query query = random.query();
             assertEquals(ask(server, query, true), ask(server, query, false), "seed " + seed + ": " + query);
-            if (i == 4) {
+            if (i == 10) {
                 eventually(
                         "all are built", () -> !server.get("/v1/indexes").text().contains("building"));
             }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +48,7 @@ class ReadSchedulerTest implements Handler {
     private final Set<View> ordinaryViews = ConcurrentHashMap.newKeySet();
     private final Set<View> lastingViews = ConcurrentHashMap.newKeySet();
     private final Set<View> holdingCursors = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger mostViews = new AtomicInteger();
     private ReadScheduler scheduler;
     private Channel port;
 
@@ -89,6 +91,18 @@ class ReadSchedulerTest implements Handler {
         assertEquals(10, answerBytes(ask("/stream/1/10")));
         assertEquals(5, lastingViews.size());
         assertEquals(24_000_000, answerBytes(clients.getFirst()));
+    }
+
+    @Test
+    void stalledClientsOfLongAnswersAreFewAndGiveWayToOthers() throws Exception {
+        start(1 << 30);
+        for (int i = 0; i < ReadScheduler.MAX_STREAMED + 8; i++) {
+            ask("/stream/" + Long.MAX_VALUE + "/1000");
+        }
+        for (Socket client : clients) {
+            assertEquals('H', client.getInputStream().read());
+        }
+        assertTrue(mostViews.get() <= ReadScheduler.MAX_STREAMED, mostViews + " were open at once");
     }
 
     @Test
@@ -180,6 +194,7 @@ class ReadSchedulerTest implements Handler {
         Endless(Set<View> open) {
             this.open = open;
             open.add(this);
+            mostViews.accumulateAndGet(open.size(), Math::max);
         }
 
         @Override
