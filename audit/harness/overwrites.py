@@ -45,9 +45,12 @@ class Overwrites:
         answer = replica.get(f"/v1/records/progress/{self.collection}")
         return answer.json["body"]["n"] if answer.status == 200 else 0 if answer.status in (404, 503) else None
 
+    def scan(self, replica):
+        return replica.get(f"/v1/records/{self.collection}?limit=10000")
+
     def look(self, replica, claim="one-instant", ask=None, selects=lambda body: True):
         disk, before = replica.disk, self.progress(replica)
-        answer = ask() if ask else replica.get(f"/v1/records/{self.collection}?limit=10000")
+        answer = ask() if ask else self.scan(replica)
         after = self.progress(replica)
         if answer.status == 200 and None not in (before, after) and disk == replica.disk:
             shown = {record["id"]: summary(record["body"]) for record in answer.json["records"]}
@@ -78,7 +81,7 @@ class Overwrites:
             wrong = sequence.objection(shown, at_least, at_most, selects)
             self.trial.check(its_claim, not wrong, f"{where}: {wrong}")
         for replica in replicas:
-            shown = {r["id"]: summary(r["body"]) for r in replica.get(f"/v1/records/{self.collection}?limit=10000").json["records"]}
+            shown = {r["id"]: summary(r["body"]) for r in self.scan(replica).json["records"]}
             wrong = sequence.objection(shown, end, end)
             self.trial.check(claim, not wrong, f"{replica.label} in the end: {wrong}")
         torn = {**sequence.after(end), **{i: body for i, body in sequence.after(end // 2).items() if i < f"{self.records // 2:05}"}}
