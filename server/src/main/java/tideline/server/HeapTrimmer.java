@@ -1,13 +1,13 @@
 package tideline.server;
 
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 
 /**
  * Gives the heap a soft limit, which G1 lacks. A few collections close together, as in every flush, make G1 triple the
  * heap, and it shrinks only at the end of a marking cycle, which a mostly empty heap never needs. So a replica with
- * 100 MB in use came to hold gigabytes. This starts such a cycle, which runs beside the other threads, when the heap has
- * outgrown the limit and there is no catch-up to spend it on.
+ * 100 MB in use came to hold gigabytes. This starts such a cycle, which stops no thread, whenever the heap has outgrown
+ * the limit and there is no catch-up to spend it on.
  */
 final class HeapTrimmer {
     /** Set by the launcher, and only together with the options that make {@link System#gc} concurrent. */
@@ -15,25 +15,18 @@ final class HeapTrimmer {
 
     private static final long CHECK_MILLIS = 500;
 
-    /** Under load G1 grows the heap again at once. That costs memory only once it is used, so it is not fought. */
-    private static final int CHECKS_BETWEEN_CYCLES = 10;
-
-    record Heap(long sizeBytes, long usedBytes) {
-        static Heap now() {
-            Runtime runtime = Runtime.getRuntime();
-            return new Heap(runtime.totalMemory(), runtime.totalMemory() - runtime.freeMemory());
-        }
-    }
+    /** If a cycle leaves the heap above the limit then it is needed, and is left alone for so long unless it grows. */
+    private static final int CHECKS_AFTER_FAILING = 20;
 
     private final long limitBytes;
-    private final Supplier<Heap> heap;
+    private final LongSupplier heapBytes;
     private final Runnable collect;
-    private long usedAfterCycleBytes;
+    private long neededBytes;
     private int checksToWait;
 
-    HeapTrimmer(long limitBytes, Supplier<Heap> heap, Runnable collect) {
+    HeapTrimmer(long limitBytes, LongSupplier heapBytes, Runnable collect) {
         this.limitBytes = limitBytes;
-        this.heap = heap;
+        this.heapBytes = heapBytes;
         this.collect = collect;
     }
 
@@ -43,19 +36,18 @@ final class HeapTrimmer {
         if (megabytes == null) {
             return () -> {};
         }
-        var trimmer = new HeapTrimmer(megabytes << 20, Heap::now, System::gc);
+        var trimmer = new HeapTrimmer(megabytes << 20, Runtime.getRuntime()::totalMemory, System::gc);
         Thread thread = Thread.ofPlatform().name("heap-trimmer").daemon().start(() -> trimmer.run(isCatchingUp));
         return thread::interrupt;
     }
 
     void check() {
-        Heap now = heap.get();
+        long bytes = heapBytes.getAsLong();
         checksToWait = Math.max(0, checksToWait - 1);
-        boolean isFilling = now.usedBytes() > usedAfterCycleBytes + limitBytes / 3;
-        if (now.sizeBytes() > limitBytes && (checksToWait == 0 || isFilling)) {
+        if (bytes > limitBytes && (checksToWait == 0 || bytes > neededBytes + neededBytes / 4)) {
             collect.run();
-            usedAfterCycleBytes = heap.get().usedBytes();
-            checksToWait = CHECKS_BETWEEN_CYCLES;
+            neededBytes = heapBytes.getAsLong();
+            checksToWait = neededBytes > limitBytes ? CHECKS_AFTER_FAILING : 0;
         }
     }
 

@@ -3,39 +3,39 @@ package tideline.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
-import tideline.server.HeapTrimmer.Heap;
 
 class HeapTrimmerTest {
-    private static final Heap TRIMMED = new Heap(250, 100);
-
-    private Heap heap = TRIMMED;
+    private long heapBytes;
+    private long neededBytes;
     private int cycles;
 
-    private final HeapTrimmer trimmer = new HeapTrimmer(450, () -> heap, () -> {
+    private final HeapTrimmer trimmer = new HeapTrimmer(400, () -> heapBytes, () -> {
         cycles++;
-        heap = TRIMMED;
+        heapBytes = neededBytes;
     });
 
     @Test
-    void aHeapWithinTheLimitIsLeftAlone() {
-        assertEquals(0, cyclesIn(30, new Heap(450, 440)));
+    void aHeapIsTrimmedEachTimeThatItOutgrowsTheLimit() {
+        neededBytes = 200;
+        checkAt(400, 401, 200, 1_200);
+        assertEquals(2, cycles);
     }
 
     @Test
-    void aHeapThatKeepsGrowingBackButStaysEmptyIsTrimmedOnlyNowAndThen() {
-        assertEquals(3, cyclesIn(30, new Heap(1_200, 200)));
+    void aHeapThatIsNeededIsTrimmedOnlyNowAndThenUnlessItGrows() {
+        neededBytes = 800;
+        for (int check = 0; check < 40; check++) {
+            checkAt(900);
+        }
+        assertEquals(2, cycles);
+        checkAt(900, 1_100);
+        assertEquals(4, cycles);
     }
 
-    @Test
-    void aLargeHeapThatIsFillingIsTrimmedAtOnce() {
-        assertEquals(30, cyclesIn(30, new Heap(1_200, 300)));
-    }
-
-    private int cyclesIn(int checks, Heap atEach) {
-        for (int check = 0; check < checks; check++) {
-            heap = atEach;
+    private void checkAt(long... sizes) {
+        for (long size : sizes) {
+            heapBytes = size;
             trimmer.check();
         }
-        return cycles;
     }
 }
