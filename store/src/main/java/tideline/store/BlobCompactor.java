@@ -1,5 +1,7 @@
 package tideline.store;
 
+import tideline.record.DiskFullException;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +35,7 @@ final class BlobCompactor implements AutoCloseable {
     /** What a record shrinks to is held until the round ends, if it is small enough to need no blob. */
     private static final long ROUND_HELD_BYTES = 4 << 20;
 
-    /** After a round that finds nothing to do it rests for so many times as long, since the next will find the same. */
+    /** After a round that gets nothing done it rests for so many times as long, since the next would fare the same. */
     private static final int REST_FACTOR = 9;
 
     /** A record that still exists is not rewritten for removals that are less than this part of it. */
@@ -110,16 +112,23 @@ final class BlobCompactor implements AutoCloseable {
             List<Rewrite> rewrites = new ArrayList<>();
             staging.write(out -> rewriteSome(before, out, rewrites));
             if (rewrites.isEmpty()) {
-                restUntilNanos = startNanos + (1 + REST_FACTOR) * (System.nanoTime() - startNanos);
+                restAfter(startNanos);
                 return;
             }
             tiers.replaceRows(staging, (now, out) -> rewrites.forEach(rewrite -> swap(rewrite, before, now, out)));
             task.request();
         } catch (RowBuffers.TooLargeException _) {
             // The next round starts after that record.
+        } catch (DiskFullException _) {
+            // Each try takes the room that is left, which clients' writes need more.
+            restAfter(startNanos);
         } finally {
             before.release();
         }
+    }
+
+    private void restAfter(long startNanos) {
+        restUntilNanos = startNanos + (1 + REST_FACTOR) * (System.nanoTime() - startNanos);
     }
 
     /** The long part, during which flushes go on. */
