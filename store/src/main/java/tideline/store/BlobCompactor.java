@@ -1,7 +1,5 @@
 package tideline.store;
 
-import tideline.record.DiskFullException;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +7,7 @@ import tideline.clock.ByteWriter;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.Lineage;
+import tideline.record.DiskFullException;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;

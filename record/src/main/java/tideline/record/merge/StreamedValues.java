@@ -1,11 +1,13 @@
 package tideline.record.merge;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
@@ -17,7 +19,10 @@ import tideline.record.StreamedList;
 
 /** Iterates a {@link LargeRecord}'s body or its conflicts, fetching each value only when its turn comes. */
 final class StreamedValues<T> implements Iterator<T> {
-    private final FieldSweep sweep;
+    /** The reader holds this much for as long as it has the record, where a sweep holds its window only in passing. */
+    private static final long MAX_REMEMBERED_BYTES = 1 << 20;
+
+    private final Supplier<@Nullable FieldEntries> fields;
     private final UnaryOperator<List<StoredCell>> choice;
     private final BiFunction<Field, Tag, T> element;
     private final Queue<StoredCell> chosen = new ArrayDeque<>();
@@ -26,17 +31,24 @@ final class StreamedValues<T> implements Iterator<T> {
 
     /** @param choice picks among a field's values, which come highest stamp first */
     private StreamedValues(
-            LargeRecord record, UnaryOperator<List<StoredCell>> choice, BiFunction<Field, Tag, T> element) {
-        this.sweep = new FieldSweep(record, field -> !field.isNone(), Garbage.IGNORED);
+            Supplier<@Nullable FieldEntries> fields,
+            UnaryOperator<List<StoredCell>> choice,
+            BiFunction<Field, Tag, T> element) {
+        this.fields = fields;
         this.choice = choice;
         this.element = element;
     }
 
-    /** One sweep finds whether the record exists, its tag and its counts, and fetches no long value. */
+    /**
+     * One sweep finds whether the record exists, its tag and its counts, and fetches no long value. If few fields are
+     * left, however much garbage lies around them, it remembers where their values are, and no other sweep is needed.
+     */
     static @Nullable Merged merge(LargeRecord record, Key key) {
         Version newest = null;
         long fields = 0;
         long conflicts = 0;
+        List<FieldEntries> remembered = new ArrayList<>();
+        long roomBytes = Math.min(MAX_REMEMBERED_BYTES, record.windowBytes());
         FieldSweep sweep = new FieldSweep(record, _ -> true, Garbage.IGNORED);
         for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
             List<StoredCell> values = field.values();
@@ -46,30 +58,37 @@ final class StreamedValues<T> implements Iterator<T> {
             if (!values.isEmpty() && !field.name().isNone()) {
                 fields++;
                 conflicts += values.size() - 1;
+                roomBytes -= field.heapBytes();
+                if (roomBytes >= 0) {
+                    remembered.add(field);
+                }
             }
         }
         if (newest == null) {
             return null;
         }
+        Supplier<Supplier<@Nullable FieldEntries>> passes = roomBytes >= 0
+                ? () -> new ArrayDeque<>(remembered)::poll
+                : () -> new FieldSweep(record, name -> !name.isNone(), Garbage.IGNORED)::next;
         return new Merged(
                 key,
                 newest.tag(),
                 newest.stamp(),
-                new StreamedList<>(fields, () -> body(record)),
-                new StreamedList<>(conflicts, () -> conflicts(record)));
+                new StreamedList<>(fields, () -> body(passes.get())),
+                new StreamedList<>(conflicts, () -> conflicts(passes.get())));
     }
 
-    private static Iterator<Field> body(LargeRecord record) {
-        return new StreamedValues<>(record, values -> values.subList(0, 1), (field, _) -> field);
+    private static Iterator<Field> body(Supplier<@Nullable FieldEntries> fields) {
+        return new StreamedValues<>(fields, values -> values.subList(0, 1), (field, _) -> field);
     }
 
-    private static Iterator<Conflict> conflicts(LargeRecord record) {
-        return new StreamedValues<>(record, values -> values.subList(1, values.size()), Conflict::new);
+    private static Iterator<Conflict> conflicts(Supplier<@Nullable FieldEntries> fields) {
+        return new StreamedValues<>(fields, values -> values.subList(1, values.size()), Conflict::new);
     }
 
     @Override
     public boolean hasNext() {
-        while (chosen.isEmpty() && sweep.next() instanceof FieldEntries field) {
+        while (chosen.isEmpty() && fields.get() instanceof FieldEntries field) {
             List<StoredCell> values = field.values();
             if (!values.isEmpty()) {
                 chosen.addAll(choice.apply(values));
