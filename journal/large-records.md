@@ -43,6 +43,8 @@ Real processes with the default heap, one run each, on a shared machine at a loa
 | 560,000 fields: a GET; a `keep` patch; a put over them all | 5.5; 0.1; 0.2 |
 | one batch deletes 10,000 records of 2,000 fields | 1.8 |
 
+Later, with a 2 GB heap, 2,300 `keep` patches made a record of 2.4 GB. It was read in 9 s, and taken by a returning and an empty train in 24 s each, digests included.
+
 ## Mistakes
 
 - We first meant to drop a duplicate version cell by cell. A reduction that stops early would then leave a second copy with *some* of the cells, and a later
