@@ -25,7 +25,7 @@ All figures are from `bench steady` and `bench catch-up`, one run each, on a sha
 
 Both ran against the heaviest row above, whose ten samples were 748 to 1,232 MB. The machine's load was 60 to 240 meanwhile, so neither comparison is close.
 
-- **Trimming at most every five seconds while the heap stays empty** (`LAZY`). Under that load the trimmer and G1 fight, with a cycle every 0.6 s, and we guessed that heap
+- **Trimming at most every five seconds while the heap stays empty** (`2ff7895`). Under that load the trimmer and G1 fight, with a cycle every 0.6 s, and we guessed that heap
   which is never used costs nothing. But G1 moves the young generation to the new top each time that it grows, and the old place stays resident: 844 MB of heap
   for 300 in use. Its first three samples were 928 to 1,032 MB, against 748 to 897.
 - **Letting G1 grow less** (`-XX:GCTimeRatio=9` for 99). That gave 755 to 1,141 MB, which is no cure, and a catch-up took 38 and 42 CPU-seconds against 34 and 39.
