@@ -52,6 +52,8 @@ with sixteen changes of depot. **That is 11% and 22% sent again**, against a tar
 
 A step picks the shards whose new bytes, times their age, are most for what they cost to scan. On the railway that comes to taking turns. A store with a hot part and a cold one spends its scans on the hot part.
 
+Where every write is `keep`, a three-hour return with real processes took 1.38 times the trimmed bytes, counting the delta before the switch and the one after. That is a miss, and the only other shape that we ran.
+
 ## What it costs a depot
 
 A rescan's profile is flat: RocksDB's iterator is 35%, filling pages 24%, packing them 18%, and trimming and sorting entries 19%. Rescanning a shard's own pages instead of the store might save a fifth,

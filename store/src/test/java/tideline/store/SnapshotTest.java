@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -104,6 +106,38 @@ class SnapshotTest {
                 .mapToInt(chunk -> chunk.length)
                 .summaryStatistics();
         assertTrue(sizes.getMax() < sizes.getSum() / 50, sizes::toString);
+    }
+
+    @Test
+    void aTrainThatNeverStaysForAWholePageKeepsMostOfWhatItGets() {
+        Random random = new Random();
+        depot.write(
+                IntStream.range(0, 100)
+                        .mapToObj(i -> put("r" + i, "noise", noise(random)))
+                        .toList(),
+                0);
+        long wholeBytes = depot.snapshot(ClockMap.EMPTY).stream()
+                .mapToLong(chunk -> chunk.length)
+                .sum();
+        byte[] reached = {};
+        try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+            boolean isCut = true;
+            for (int stays = 1; isCut; stays++) {
+                assertTrue(stays <= 6, "each stay carries a fifth");
+                installer.begin(depot.store.applied());
+                Iterator<SnapshotChunk> chunks =
+                        depot.snapshot(ClockMap.EMPTY, reached).iterator();
+                for (long left = wholeBytes / 5; left > 0 && chunks.hasNext(); ) {
+                    SnapshotChunk chunk = chunks.next();
+                    installer.add(chunk.bytes());
+                    left -= chunk.bytes().length;
+                    reached = Objects.requireNonNullElse(chunk.completeBefore(), reached);
+                }
+                isCut = chunks.hasNext();
+            }
+            installer.install(depot.store.applied());
+        }
+        assertTrue(TestReplica.export(depot.store).equals(TestReplica.export(train.store)));
     }
 
     @Test

@@ -45,6 +45,7 @@ public final class ChunkMaker implements SnapshotReader {
     private final Iterator<KeyRange> ranges;
     private final Queue<PageQueue> started = new ArrayDeque<>();
     private final Queue<Packed> ready = new ArrayDeque<>();
+    private int rangesStarted;
     private long chunks;
     private long takenBytes;
     private int takenOfFirst;
@@ -125,7 +126,8 @@ public final class ChunkMaker implements SnapshotReader {
     private void startRanges() {
         while (ranges.hasNext() && started.size() < 2 * threads) {
             KeyRange range = ranges.next();
-            started.add(new PageQueue(workers, out -> pack(range, out)));
+            boolean isFirst = rangesStarted++ == 0;
+            started.add(new PageQueue(workers, out -> pack(range, isFirst, out)));
         }
     }
 
@@ -144,9 +146,9 @@ public final class ChunkMaker implements SnapshotReader {
         return new SnapshotChunk(chunk.toBytes(), isLast ? first.completeBefore() : null);
     }
 
-    private void pack(KeyRange range, Consumer<Packed> out) {
+    private void pack(KeyRange range, boolean isFirst, Consumer<Packed> out) {
         source.readFrom(range.from(), rows -> {
-            pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows), range.until(), out);
+            pagers.get().pack(rows, () -> !workers.isClosing() && range.reaches(rows), range.until(), isFirst, out);
             return range;
         });
     }

@@ -22,6 +22,9 @@ final class Pager {
         }
     }
 
+    private static final int LEAST_PAGE_BYTES = 16 << 10;
+    private static final int SHARE = 8;
+
     private final Heads heads;
     private final int pageBytes;
     private final LackingEntries lacking;
@@ -33,14 +36,22 @@ final class Pager {
         this.lacking = new LackingEntries(base, pageBytes);
     }
 
-    /** Gives at least one page, if only an empty one, so that a sparse snapshot still shows progress. */
-    void pack(Cursor rows, BooleanSupplier isWanted, byte @Nullable [] until, Consumer<Packed> out) {
+    /**
+     * Gives at least one page, if only an empty one, so that a sparse snapshot still shows progress.
+     *
+     * @param startsSmall makes each page a small share of those before it. A receiver that changes source loses the page
+     *     in flight, and would never get anywhere if it did so before every first page was in
+     */
+    void pack(
+            Cursor rows, BooleanSupplier isWanted, byte @Nullable [] until, boolean startsSmall, Consumer<Packed> out) {
+        long earlierBytes = startsSmall ? 0 : (long) SHARE * pageBytes;
         PageWriter page = new PageWriter(heads, text);
         Kind kind = Kind.ROWS;
         while (rows.next() && isWanted.getAsBoolean()) {
             lacking.start(rows);
             for (boolean isFirst = true; lacking.next(); isFirst = false) {
-                if (!isFirst || page.sizeBytes() >= pageBytes) {
+                if (!isFirst || page.sizeBytes() >= pageBytesAfter(earlierBytes)) {
+                    earlierBytes += page.sizeBytes();
                     out.accept(new Packed(kind, page.pack(), rows.keyBytes()));
                     page = new PageWriter(heads, text);
                     kind = isFirst ? Kind.ROWS : Kind.MORE_OF_A_ROW;
@@ -49,5 +60,9 @@ final class Pager {
             }
         }
         out.accept(new Packed(kind, page.pack(), until));
+    }
+
+    private long pageBytesAfter(long earlierBytes) {
+        return Math.min(pageBytes, Math.max(LEAST_PAGE_BYTES, earlierBytes / SHARE));
     }
 }
