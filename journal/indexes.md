@@ -38,7 +38,8 @@ RocksDB was also already shipped.
 - **One order.** Values are encoded once as bytes that sort as they do, and selectors, sorts and entries all compare those. Numbers are encoded from their text, so none loses a digit.
 - **The index only proposes.** The same code checks and orders whatever a scan or an index hands it, so a poor plan costs time and never a wrong answer.
   Arrays, objects and long strings have no one place in an order, so their records are also listed apart, and read in full by the queries that they could affect.
-- **Long sort values.** A page keeps keys and not records, within 8 MB. With megabyte values it keeps fewer, and goes round again on the same view. Cutting values short would have been simpler, and wrong.
+- **Long sort values.** A page keeps keys and not records, and of each value only the first 256 bytes. It reads two records again when those tie. We first kept whole values within 8 MB, and scanned
+  again when that was full. The independent check showed what that costs: 2,400 records with a 1 MB sort field took 300 scans, and gave no answer in four minutes.
 - **The index of conflicts starts at the first call.** Knowing whether a remote `keep` write conflicts takes a read, 4,500 times a second on each of 2,400 replicas, most of which nobody
   will ever ask. So the first call still scans, and that is a miss. Readings, which are 85% of writes, are passed over when their stamps show that they cannot conflict.
 - **A patch of other fields** reads nothing but one key of the index, to learn that its record is not new.

@@ -1,28 +1,30 @@
 package tideline.query;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.store.View;
 
 /**
  * Answers a query from some {@link Candidates}. The selector and the sort are applied here, whichever way the records
  * were found, which is why the answer is the same with and without an index. It keeps keys, never records.
  */
 public final class Search {
-    private static final long MAX_KEY_BYTES = 8 << 20;
-
     /** @param bookmark null at the end */
     public record Page(List<String> ids, @Nullable SortKey bookmark) {}
 
     private final Query query;
+    private final View view;
     private final Candidates candidates;
     private final Set<String> fieldsRead;
 
-    public Search(Query query, Candidates candidates) {
+    public Search(Query query, View view, Candidates candidates) {
         this.query = query;
+        this.view = view;
         this.candidates = candidates;
         this.fieldsRead = query.fieldsRead();
     }
@@ -34,19 +36,14 @@ public final class Search {
     }
 
     public Page page() {
-        List<String> ids = new ArrayList<>();
-        SortKey last = query.after();
-        boolean goesOn = true;
-        while (goesOn && ids.size() < query.limit()) {
-            var top = new TopKeys(query.sort(), last, query.limit() - ids.size(), MAX_KEY_BYTES);
-            candidates.visitBest(top, new Matches(top::offer));
-            for (SortKey key : top.inOrder()) {
-                ids.add(key.idText());
-                last = key;
-            }
-            goesOn = top.cutoff() != null;
-        }
-        return new Page(ids, goesOn ? last : null);
+        var top = new TopKeys(query.sort(), query.after(), query.limit(), this::readKey);
+        candidates.visitBest(top, new Matches(top::offer));
+        return new Page(top.ids(), top.bookmark());
+    }
+
+    private SortKey readKey(SortKey known) {
+        Merged record = Objects.requireNonNull(view.get(new Key(query.collection(), known.idText())));
+        return query.sort().keyOf(Document.of(record, fieldsRead), known.idText());
     }
 
     private final class Matches implements Candidates.Visitor {

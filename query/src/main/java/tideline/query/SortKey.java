@@ -19,16 +19,9 @@ import tideline.clock.MalformedException;
  */
 public record SortKey(List<byte[]> values, byte[] id) {
     private static final int FORMAT = 1;
-    private static final int OVERHEAD_BYTES = 100;
 
     public String idText() {
         return new String(id, UTF_8);
-    }
-
-    long sizeBytes() {
-        return OVERHEAD_BYTES
-                + id.length
-                + values.stream().mapToLong(value -> 24 + value.length).sum();
     }
 
     public String toBookmark() {

@@ -1,31 +1,36 @@
 package tideline.query;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first keys after a bookmark, out of any number that are offered in any order. It is bounded in bytes as well as
- * in count, so with very long sort values it keeps fewer than were asked for, and the caller goes round again.
+ * The first keys after a bookmark, out of any number that are offered in any order. A sort value may be a megabyte, so
+ * only its start is kept. In the rare case that two starts are equal, their records are read again.
  */
 public final class TopKeys {
+    /** More than an index keeps of a value, so that an entry and a {@link #cutoff} can be compared as they are. */
+    private static final int KEPT_BYTES = 256;
+
     private final Sort sort;
     private final @Nullable SortKey after;
     private final int maxCount;
-    private final long maxBytes;
-    private final NavigableSet<SortKey> kept;
-    private long sizeBytes;
-
-    /** The first key that was dropped for want of room. Nothing beyond it may be kept, or the result would have a gap. */
+    private final UnaryOperator<SortKey> readWhole;
+    private final NavigableSet<SortKey> kept = new TreeSet<>(this::compare);
     private @Nullable SortKey firstDropped;
 
-    TopKeys(Sort sort, @Nullable SortKey after, int maxCount, long maxBytes) {
+    /** It is compared with a dozen others on its way in, so it is not read again for each. */
+    private @Nullable SortKey lastOffered;
+
+    /** @param readWhole gives back the values that were cut short */
+    TopKeys(Sort sort, @Nullable SortKey after, int maxCount, UnaryOperator<SortKey> readWhole) {
         this.sort = sort;
         this.after = after;
         this.maxCount = maxCount;
-        this.maxBytes = maxBytes;
-        this.kept = new TreeSet<>(sort);
+        this.readWhole = readWhole;
     }
 
     /** The bookmark, exclusive. */
@@ -40,20 +45,56 @@ public final class TopKeys {
 
     public boolean wants(SortKey key) {
         return (after == null || sort.compare(key, after) > 0)
-                && (firstDropped == null || sort.compare(key, firstDropped) < 0);
+                && (firstDropped == null || compare(key, firstDropped) < 0);
     }
 
     void offer(SortKey key) {
-        if (wants(key) && kept.add(key)) {
-            sizeBytes += key.sizeBytes();
-            while (kept.size() > maxCount || (sizeBytes > maxBytes && kept.size() > 1)) {
+        if (wants(key)) {
+            lastOffered = key;
+            kept.add(cutShort(key));
+            if (kept.size() > maxCount) {
                 firstDropped = kept.removeLast();
-                sizeBytes -= firstDropped.sizeBytes();
             }
         }
     }
 
-    List<SortKey> inOrder() {
-        return List.copyOf(kept);
+    List<String> ids() {
+        return kept.stream().map(SortKey::idText).toList();
+    }
+
+    /** Where the next page starts, or null if there is none. */
+    @Nullable
+    SortKey bookmark() {
+        return firstDropped == null ? null : whole(kept.getLast());
+    }
+
+    private int compare(SortKey one, SortKey other) {
+        for (int i = 0; i < one.values().size(); i++) {
+            byte[] mine = one.values().get(i);
+            byte[] theirs = other.values().get(i);
+            int differAt = Arrays.mismatch(mine, theirs);
+            if (differAt >= 0 && differAt < KEPT_BYTES) {
+                break;
+            }
+            if (mine.length >= KEPT_BYTES) {
+                return sort.compare(whole(one), whole(other));
+            }
+        }
+        return sort.compare(one, other);
+    }
+
+    private SortKey whole(SortKey key) {
+        if (lastOffered != null && Arrays.equals(lastOffered.id(), key.id())) {
+            return lastOffered;
+        }
+        return key.values().stream().anyMatch(value -> value.length == KEPT_BYTES) ? readWhole.apply(key) : key;
+    }
+
+    private static SortKey cutShort(SortKey key) {
+        return new SortKey(
+                key.values().stream()
+                        .map(value -> value.length > KEPT_BYTES ? Arrays.copyOf(value, KEPT_BYTES) : value)
+                        .toList(),
+                key.id());
     }
 }

@@ -61,8 +61,8 @@ public final class QueryEngine implements AutoCloseable {
             try (IndexedView indexed = indexes.read(plan.index().id(), views::open)) {
                 if (indexed != null) {
                     View view = views.paced(indexed.view());
-                    T found = searching.apply(
-                            new Search(query, new IndexScan(query, plan, indexed.cursor(), view, views::checkpoint)));
+                    T found = searching.apply(new Search(
+                            query, view, new IndexScan(query, plan, indexed.cursor(), view, views::checkpoint)));
                     indexed.cursor().close();
                     output.write(new Result<>(found, plan.index().definition().name()), view);
                     return;
@@ -72,7 +72,9 @@ public final class QueryEngine implements AutoCloseable {
             }
         }
         try (View view = views.paced(views.open())) {
-            output.write(new Result<>(searching.apply(new Search(query, new CollectionScan(query, view))), null), view);
+            output.write(
+                    new Result<>(searching.apply(new Search(query, view, new CollectionScan(query, view))), null),
+                    view);
         }
     }
 

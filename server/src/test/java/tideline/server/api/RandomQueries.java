@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 record RandomQueries(Random random) {
     static final List<String> PATHS = List.of("a", "b", "c", "d.x");
 
-    private static final String LONG = "\"" + "x".repeat(200);
+    private static final String LONG = "\"" + "x".repeat(300);
     private static final List<String> COMMON = List.of("1", "2", "3", "\"p\"");
     private static final List<String> RARE = List.of(
             "null",
@@ -24,6 +24,8 @@ record RandomQueries(Random random) {
             "\"p\\u0000\"",
             LONG + "1\"",
             LONG + "2\"",
+            "\"" + "x".repeat(200) + "\"",
+            "\"" + "x".repeat(253) + "\"",
             "[]",
             "[1,2]",
             "[3,\"p\",[1]]",
