@@ -74,7 +74,7 @@ public final class ClockMap {
     /** The writes that both hold. The lineage must know this map's clocks. */
     public ClockMap meet(Coverage other) {
         List<Tag> shared = new ArrayList<>();
-        ClockMap rest = other.withoutUnheldWriters(this, _ -> {});
+        ClockMap rest = other.skipUnheldClocks(this, _ -> {});
         other.walkBack(rest, (_, _, _) -> {}, (clock, tick) -> shared.add(new Tag(clock, tick)));
         return new Coverage(other.lineage(), of(shared)).headsAmong(shared);
     }
@@ -213,7 +213,7 @@ public final class ClockMap {
     }
 
     /** The entries of both, whether or not they are all still heads. */
-    private ClockMap union(ClockMap other) {
+    ClockMap union(ClockMap other) {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
         }

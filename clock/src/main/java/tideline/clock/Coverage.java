@@ -9,8 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers "is this write held?" for a {@link ClockMap}, and grows as more writes are held. For one thread at a time.
@@ -130,7 +131,7 @@ public final class Coverage {
     /** How many of a map's writes are not held. For a clock that the lineage lacks, only its own ticks count. */
     public long countMissing(ClockMap map) {
         long[] count = {0};
-        ClockMap rest = withoutUnheldWriters(map, heads -> count[0] += lineage.countWrites(heads));
+        ClockMap rest = skipUnheldClocks(map, writes -> count[0] += writes);
         walkBack(rest, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, (_, _) -> {});
         return count[0];
     }
@@ -173,24 +174,31 @@ public final class Coverage {
     }
 
     /**
-     * Takes out of a map the heads of each writer of whom nothing is held. A walk from them would pass every clock that
-     * the writer ever had, and for an empty replica that is the whole lineage.
+     * Moves a map's heads back past clocks of which nothing is held, where that takes no walk: after a year away, or for
+     * an empty replica, those are nearly the whole lineage.
      */
-    ClockMap withoutUnheldWriters(ClockMap map, Consumer<List<Tag>> headsOfOne) {
+    ClockMap skipUnheldClocks(ClockMap map, LongConsumer writesSkipped) {
         Map<String, List<Tag>> unheld = new HashMap<>();
         for (int i = 0; i < map.size(); i++) {
             if (ticks.get(map.clock(i)) == 0 && lineage.writerOf(map.clock(i)) instanceof String writer) {
                 fileByWriter();
-                if (!unfollowed.containsKey(writer)) {
-                    unheld.computeIfAbsent(writer, _ -> new ArrayList<>()).add(new Tag(map.clock(i), map.tick(i)));
-                }
+                unheld.computeIfAbsent(writer, _ -> new ArrayList<>()).add(new Tag(map.clock(i), map.tick(i)));
             }
         }
-        unheld.values().forEach(headsOfOne);
-        return unheld.isEmpty()
-                ? map
-                : map.notPlainlyIn(ClockMap.of(
-                        unheld.values().stream().flatMap(List::stream).toList()));
+        List<Tag> skipped = new ArrayList<>();
+        List<Tag> reached = new ArrayList<>();
+        unheld.forEach((writer, heads) -> {
+            PriorityQueue<Long> held = unfollowed.get(writer);
+            if (held == null) {
+                writesSkipped.accept(lineage.countWrites(heads));
+                skipped.addAll(heads);
+            } else if (heads.size() == 1 && deepestBelow(heads.getFirst(), held) instanceof Tag last) {
+                writesSkipped.accept(lineage.countWrites(heads) - lineage.countWrites(List.of(last)));
+                skipped.addAll(heads);
+                reached.add(last);
+            }
+        });
+        return skipped.isEmpty() ? map : map.notPlainlyIn(ClockMap.of(skipped)).union(ClockMap.of(reached));
     }
 
     interface Gap {
@@ -231,6 +239,15 @@ public final class Coverage {
         return from == 0 && lineage.find(clock) instanceof Clock known ? known.parents() : List.of();
     }
 
+    /** Where an unbranched line from this head meets what is held, or null. Nothing leaves such a writer's queue. */
+    private @Nullable Tag deepestBelow(Tag head, PriorityQueue<Long> held) {
+        if (held.isEmpty() || lineage.depthOf(held.element()) >= lineage.depthOf(head.clock())) {
+            return null;
+        }
+        long tick = lineage.tickPassedOn(held.element());
+        return tick == 0 ? null : new Tag(held.element(), tick);
+    }
+
     private void markIfUnheld(long clock, BitSet ordinals) {
         int ordinal = lineage.ordinalOf(clock);
         if (ordinal >= 0 && !covers(clock, 1)) {
@@ -256,12 +273,19 @@ public final class Coverage {
         }
         int depth = lineage.depthOf(clock);
         while (!held.isEmpty() && lineage.depthOf(held.element()) > depth) {
-            for (Tag parent : lineage.require(held.remove()).parents()) {
-                inherited.raise(parent.clock(), parent.tick());
-                if (ticks.raise(parent.clock(), parent.tick()) == 0) {
-                    held.add(parent.clock());
-                }
+            long passedOn = lineage.tickPassedOn(clock);
+            if (passedOn > 0) {
+                inherit(new Tag(clock, passedOn), held);
+                return;
             }
+            lineage.require(held.remove()).parents().forEach(parent -> inherit(parent, held));
+        }
+    }
+
+    private void inherit(Tag ancestor, PriorityQueue<Long> held) {
+        inherited.raise(ancestor.clock(), ancestor.tick());
+        if (ticks.raise(ancestor.clock(), ancestor.tick()) == 0) {
+            held.add(ancestor.clock());
         }
     }
 

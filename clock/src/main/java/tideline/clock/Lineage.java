@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * Every clock that this replica has heard of, parents before children. Knowing a clock is not holding its writes.
  *
  * <p>Thread-safe and append-only. It grows by a clock for each restart anywhere in the fleet, so clocks are packed
- * into pages of longs, which need not be on the heap: writer and depth, how many writes its ancestors made, then a clock
- * and a tick for each parent.
+ * into pages of longs, which need not be on the heap: writer and depth, how many writes its ancestors made, the tick
+ * at which a successor took over, then a clock and a tick for each parent.
  */
 public final class Lineage {
     private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
 
-    private static final int HEAD_LONGS = 2;
+    private static final int HEAD_LONGS = 3;
 
     private final ClockIndex index;
     private final PagedLongs packed;
@@ -31,6 +31,7 @@ public final class Lineage {
     private final List<String> writers = new ArrayList<>();
     private final Map<String, Integer> writerNumbers = new HashMap<>();
     private final BitSet succeeded = new BitSet();
+    private final BitSet forkedWriters = new BitSet();
 
     /** On the heap. */
     public Lineage() {
@@ -164,6 +165,15 @@ public final class Lineage {
         return ordinal >= 0 && succeeded.get(ordinal);
     }
 
+    /**
+     * If the writer's clocks form one unbranched line, as most do, then every deeper one stands for this clock up to the
+     * same tick, and nobody need walk down to it. Returns that tick, or else 0.
+     */
+    synchronized long tickPassedOn(long clock) {
+        int start = startOf(ordinalOf(clock));
+        return forkedWriters.get((int) (packed.get(start) >>> 32)) ? 0 : packed.get(start + 2);
+    }
+
     /** Negative if the clock is unknown. */
     synchronized int ordinalOf(long clock) {
         return index.ordinalOf(clock);
@@ -178,18 +188,28 @@ public final class Lineage {
     }
 
     private void append(Clock clock, int depth) {
-        long writer = writerNumbers.computeIfAbsent(clock.writer(), name -> {
+        boolean extendsTheLine = writerNumbers.containsKey(clock.writer())
+                ? clock.parents().size() == 1
+                        && !hasSuccessor(clock.parents().getFirst().clock())
+                : clock.parents().isEmpty();
+        int writer = writerNumbers.computeIfAbsent(clock.writer(), name -> {
             writers.add(name);
             return writers.size() - 1;
         });
+        if (!extendsTheLine) {
+            forkedWriters.set(writer);
+        }
         long earlierWrites = countWrites(clock.parents());
         starts.add(packed.size());
-        packed.add(writer << 32 | depth);
+        packed.add((long) writer << 32 | depth);
         packed.add(earlierWrites);
+        packed.add(0);
         for (Tag parent : clock.parents()) {
             packed.add(parent.clock());
             packed.add(parent.tick());
-            succeeded.set(ordinalOf(parent.clock()));
+            int ordinal = ordinalOf(parent.clock());
+            succeeded.set(ordinal);
+            packed.set(startOf(ordinal) + 2, parent.tick());
         }
         index.add(clock.id());
     }

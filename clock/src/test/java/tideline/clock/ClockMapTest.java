@@ -13,7 +13,7 @@ import net.jqwik.api.PropertyDefaults;
 import tideline.clock.History.Moment;
 
 /** Holds maps of heads against plain sets of tags, over histories with restarts and forks. */
-@PropertyDefaults(tries = 300)
+@PropertyDefaults(tries = 600)
 class ClockMapTest {
     @Property
     void aMapIsTheHeadsOfWhatIsHeld(@ForAll long seed) {

@@ -56,11 +56,17 @@ final class History {
     History(long seed) {
         random = new Random(seed);
         List<Replica> fleet = List.of(new Replica("a"), new Replica("b"), new Replica("c"));
+        // Writers that never fork take a shorter way, so half the histories restore only one of them.
+        boolean restoresAll = random.nextBoolean();
         for (int step = 0; step < 120; step++) {
             Replica replica = pick(fleet);
             switch (random.nextInt(10)) {
                 case 0, 1 -> replica.last = null;
-                case 2 -> replica.restore(pick(replica.backups));
+                case 2 ->
+                    replica.restore(
+                            restoresAll || replica.name.equals("a")
+                                    ? pick(replica.backups)
+                                    : replica.backups.getLast());
                 case 3, 4, 5 -> {
                     List<Tag> missing = pick(fleet).log.stream()
                             .filter(tag -> !replica.log.contains(tag))

@@ -69,6 +69,11 @@ record Applied(ClockMap map, long highestStamp, Reclamation reclamation) {
                 reclamation.raisedTo(other.reclamation.map(), lineage));
     }
 
+    /** Enough to make this out of an earlier one, by a join. */
+    Applied since(Applied earlier) {
+        return new Applied(map.notPlainlyIn(earlier.map), highestStamp, Reclamation.NONE);
+    }
+
     Applied with(Reclamation changed) {
         return new Applied(map, highestStamp, changed);
     }

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -27,8 +25,8 @@ import tideline.store.run.Run;
 import tideline.store.work.Workers;
 
 /**
- * Moves rows down: from small runs to larger ones, and from those to the disk. Adding and reading take no lock, so
- * neither ever waits for the disk.
+ * Moves rows down: from small runs to larger ones, and from those to the disk. Reading takes no lock and adding only a
+ * brief one, so neither ever waits for the disk.
  */
 final class Tiers implements AutoCloseable {
     private static final int FAN_IN = 4;
@@ -44,7 +42,7 @@ final class Tiers implements AutoCloseable {
     private final Lineage lineage;
     private final Workers workers;
     private final LongAdder appliedBytes = new LongAdder();
-    private final AtomicReference<Contents> contents;
+    private volatile Contents contents;
     private final ReentrantLock ingesting = new ReentrantLock(true);
     private volatile long backlogUntilNanos = System.nanoTime();
     private volatile boolean hasBlobs;
@@ -57,7 +55,7 @@ final class Tiers implements AutoCloseable {
         this.lineage = lineage;
         Edition disk = database.edition();
         try {
-            contents = new AtomicReference<>(Contents.of(disk));
+            contents = Contents.of(disk);
             hasBlobs = Applied.allowsBlobs(disk.label());
         } catch (RuntimeException e) {
             disk.release();
@@ -67,7 +65,7 @@ final class Tiers implements AutoCloseable {
     }
 
     Contents contents() {
-        return Objects.requireNonNull(contents.get());
+        return contents;
     }
 
     /** The contents now, with a share of their disk's edition that the caller must release. */
@@ -138,10 +136,14 @@ final class Tiers implements AutoCloseable {
         whileIngesting(() -> {
             flushRuns();
             Applied flushed = contents().disk().flushed().join(label, lineage);
+            // This join may walk years of lineage, so local writes wait only for one of what they have added since.
+            Applied before = contents().applied();
+            Applied joined = before.join(label, lineage);
             ingest(
                     snapshot,
                     flushed,
-                    (now, rows) -> now.afterInstall(rows, flushed, now.applied().join(label, lineage)));
+                    (now, rows) -> now.afterInstall(
+                            rows, flushed, joined.join(now.applied().since(before), lineage)));
             database.noteInstall();
         });
     }
@@ -262,8 +264,11 @@ final class Tiers implements AutoCloseable {
         return List.of();
     }
 
-    private Contents update(UnaryOperator<Contents> change) {
-        return contents.updateAndGet(change);
+    /** Under a lock: were it retried on a conflict, steady writes could keep a slower change from ever being made. */
+    private synchronized Contents update(UnaryOperator<Contents> change) {
+        Contents changed = change.apply(contents);
+        contents = changed;
+        return changed;
     }
 
     private void whileIngesting(Runnable work) {

@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.workload.Workload;
 
 @Command(name = "snapshot", description = "Times trains that return after the log has dropped what they missed.")
 final class SnapshotBench extends Benchmark {
@@ -13,6 +14,9 @@ final class SnapshotBench extends Benchmark {
 
     @Option(names = "--writes", description = "The writes missed. Nine hours are 972 million.")
     private long writes = 97_200_000;
+
+    @Option(names = "--restarts", description = "How often every writer restarted meanwhile. A year is 365.")
+    private int restarts;
 
     @Option(names = "--trains", description = "How many return together.")
     private int trains = 1;
@@ -62,10 +66,12 @@ final class SnapshotBench extends Benchmark {
     }
 
     private void prepare(Site site) throws IOException, InterruptedException {
-        try (Past past = new Past(site, LOGGED_WRITES + writes + LOGGED_WRITES)) {
+        long openings = (long) restarts * Workload.WRITERS;
+        try (Past past = new Past(site, LOGGED_WRITES + openings + writes + LOGGED_WRITES)) {
             past.preload();
             past.truncated(LOGGED_WRITES);
             past.leaveWith(Homecoming.names(trains));
+            past.restartEveryWriter(restarts);
             past.truncated(writes);
             past.logged(LOGGED_WRITES);
         }
