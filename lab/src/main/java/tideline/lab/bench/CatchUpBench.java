@@ -57,6 +57,8 @@ final class CatchUpBench extends Benchmark {
         // On a link that is too slow for the delta, the rest comes compacted, and is not counted in writes.
         long compacted = homecoming.total("compacted");
         report.put("compacted", compacted);
+        WrongResult.unless(
+                compacted == 0 || link.shape().megabitsPerSecond() > 0, "a gap came compacted on a link with no cap");
         WrongResult.unless(shipped >= writes * (trains - compacted), "current after only %d writes", shipped);
         report.put("writes_per_second", writes * trains / homecoming.seconds());
         report.put("first_write_seconds", homecoming.worst(Arrival::firstWriteSeconds));

@@ -25,6 +25,7 @@ class BenchIT {
         JsonNode report = bench("catch-up", "--writes=50000");
 
         assertEquals(0, report.path("snapshots").asInt(-1));
+        assertEquals(0, report.path("compacted").asInt(-1));
         assertTrue(report.path("records_modelled").asInt() > 100);
         assertTrue(report.path("link_bytes_per_write").asDouble() > 5);
     }
