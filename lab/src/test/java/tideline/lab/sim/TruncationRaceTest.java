@@ -17,12 +17,12 @@ import tideline.sync.host.Lane;
 
 /** The log is being cut while a delta reads it. The end is an exact delta, or a refusal and a snapshot: never a hole. */
 class TruncationRaceTest extends Script {
-    private Machine depot;
-    private Machine train;
+    Machine depot;
+    Machine train;
 
     /** These are about deltas, and on such slow links a train would otherwise have some of them compacted. */
     @BeforeEach
-    void catchUpWriteByWrite() {
+    void chooseCatchUpMode() {
         fleet.catchUp(CatchUpMode.EXACT);
     }
 
@@ -170,7 +170,7 @@ class TruncationRaceTest extends Script {
     }
 
     /** Leaves a train at the start of a long delta, whose first writes are about to expire. */
-    private void returnJustInTime() {
+    void returnJustInTime() {
         depot = addDepotWithWitness();
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
