@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.clock.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -25,6 +26,10 @@ import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
+import tideline.store.run.Fold;
+import tideline.store.run.Joined;
+import tideline.store.run.Keys;
+import tideline.store.run.Run;
 
 class ContentionTest {
     private static final int WRITERS = 2_400;
@@ -104,14 +109,25 @@ class ContentionTest {
     }
 
     @Test
-    void aLargeRecordThatIsWrittenOverAndOverKeepsItsOtherFields() {
+    void aLargeRecordThatIsWrittenOverAndOverIsNotCopiedWholeAndKeepsItsOtherFields() {
         try (TestReplica replica = new TestReplica("ann", root, TestReplica.SMALL_PAGES)) {
             List<Field> last = List.of();
             for (int round = 0; round < 25; round++) {
                 last = List.of(Field.of("large", (round + 1) + "0".repeat(1 << 20)), Field.of("round" + round, "1"));
                 replica.write(List.of(new Edit(Op.PATCH, Merge.LATEST, key("r"), last, List.of())), 0);
             }
+            Joined joined = new Joined();
+            Run.appendStates(
+                    replica.log.stream()
+                            .map(write -> Fold.writes(List.of(write)))
+                            .toList(),
+                    Keys.of(key("r")),
+                    joined);
+            ByteWriter copied = new ByteWriter();
+            joined.appendTo(copied);
+            assertTrue(copied.size() < 12 << 20, copied.size() + " bytes were copied");
             Merged record = TestReplica.export(replica.store).getFirst();
+            assertTrue(record.equals(joined.toRecord().visible(key("r"))));
             assertTrue(record.body().size() == 26 && record.body().containsAll(last));
             replica.store.flush();
             assertTrue(List.of(record).equals(TestReplica.export(replica.store)));
