@@ -102,15 +102,23 @@ public sealed interface Entry {
 
     /** The replica's own counters. They go into figures, and never into the check. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Received(long writes, long duplicates, long snapshots) {
-        public static final Received NOTHING = new Received(0, 0, 0);
+    record Received(long writes, long duplicates, long snapshots, long compacted) {
+        public static final Received NOTHING = new Received(0, 0, 0, 0);
 
         public Received plus(Received other) {
-            return new Received(writes + other.writes, duplicates + other.duplicates, snapshots + other.snapshots);
+            return new Received(
+                    writes + other.writes,
+                    duplicates + other.duplicates,
+                    snapshots + other.snapshots,
+                    compacted + other.compacted);
         }
 
         public Received minus(Received other) {
-            return new Received(writes - other.writes, duplicates - other.duplicates, snapshots - other.snapshots);
+            return new Received(
+                    writes - other.writes,
+                    duplicates - other.duplicates,
+                    snapshots - other.snapshots,
+                    compacted - other.compacted);
         }
     }
 }

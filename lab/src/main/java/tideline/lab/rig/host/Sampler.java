@@ -66,7 +66,8 @@ final class Sampler {
             received = new Received(
                     counters.required("writes").asLong(),
                     counters.required("duplicates").asLong(),
-                    counters.required("snapshots").asLong());
+                    counters.required("snapshots").asLong(),
+                    counters.path("compacted").asLong()); // The previous release has no such counter.
             usage = member.process().usage();
         } catch (IOException _) {
             return; // Its clients record that it is gone.

@@ -21,7 +21,7 @@ final class Chart {
     private static final int RIGHT = WIDTH - 20;
     private static final int TOP = 52;
     private static final int BOTTOM = HEIGHT - 44;
-    private static final List<String> COLOURS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7");
+    private static final List<String> COLOURS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00");
 
     private final String title;
     private final String xLabel;

@@ -119,7 +119,9 @@ final class Figures {
                 spread(group, Return::floorSeconds),
                 spread(group, back -> back.bytes() / 1e6),
                 bytes,
-                received.snapshots() > 0 ? 0 : Spread.rounded(bytes / (double) Math.max(1, received.writes())),
+                received.snapshots() + received.compacted() > 0
+                        ? 0
+                        : Spread.rounded(bytes / (double) Math.max(1, received.writes())),
                 received.duplicates());
     }
 

@@ -35,6 +35,7 @@ record Return(
     enum Way {
         BY_DELTA,
         BY_DELTA_FROM_SEVERAL_DEPOTS,
+        COMPACTED,
         BY_SNAPSHOT,
         FROM_AN_EMPTY_DISK;
 
@@ -114,9 +115,12 @@ record Return(
         });
     }
 
-    private static Way wayBetween(Sampled before, Sampled after) {
+    static Way wayBetween(Sampled before, Sampled after) {
         if (after.received().snapshots() > before.received().snapshots()) {
             return Way.BY_SNAPSHOT;
+        }
+        if (after.received().compacted() > before.received().compacted()) {
+            return Way.COMPACTED;
         }
         long depotsUsed = after.bytesFrom().entrySet().stream()
                 .filter(from -> from.getValue() - before.bytesFrom().getOrDefault(from.getKey(), 0L) > GREETING_BYTES)

@@ -24,7 +24,7 @@ class RecordFileTest {
                     10,
                     new Entry.Footprint(1, 2, 3),
                     new Entry.Served(4, 5, 6),
-                    new Entry.Received(7, 8, 9),
+                    new Entry.Received(7, 8, 9, 10),
                     Map.of("depot-1", 1L),
                     Map.of()),
             new Entry.Settled("train-1", 11, new Fingerprint("ab", 1, 2)));
