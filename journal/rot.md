@@ -41,5 +41,8 @@ in between. Every random run now fails at any alarm. Nor was there one on real p
 
 **Planted faults are found:** a lost record and a stale value in `ScrubTest`, under load; and in `RotTest`, on RocksDB, a field too many in a 700 KB record.
 
-**Not covered.** Reads go through the page cache, and RocksDB's indexes are read only when a file is opened. The open segment waits until it is sealed. A record that is
+**Cost.** An idle depot and train with 1.5 million records, on a shared 32-core machine, one run of 128 s: each scrubbed 1.6 MB/s and used 0.020 of a core, against 0.009 with the scrub off.
+The train compared 39,000 records in four ranges. Each request also carries a map, which at 2,400 writers we estimate at 5 to 7 KB. We did not measure it under load or at full size.
+
+**Not covered.** Prepared snapshots and indexes are not scrubbed, since they can be made again. Reads go through the page cache, and RocksDB's indexes are read only when a file is opened. The open segment waits until it is sealed. A record that is
 written every second is never compared, though that leaves the least time for it to rot.
