@@ -63,6 +63,26 @@ class SnapshotTest extends Script {
         assertEquals(List.of(1L), installsWhenWoken);
     }
 
+    /** A depot that takes a snapshot forces one on every other depot, and they on their trains. */
+    @RepeatedTest(SEEDS)
+    void aPowerCutBetweenTheStoreAndTheLogStillLetsUnsentWritesGoByDelta() {
+        returnTooLate();
+        keepWriting();
+        runUntilReceived(train, 1, Message.Chunk.class::isInstance);
+        train.slowDown(Lane.APPLY, 1_000_000);
+        runUntilReceived(train, 1, Message.SnapshotSent.class::isInstance);
+        fleet.network().isolate(train);
+        save(train, 1);
+        int shownBefore = train.shown().size();
+        fleet.timeline().runUntil(() -> train.shown().size() > shownBefore, 2_000_000);
+        assertEquals(0, snapshotsInstalled());
+
+        train.cutPower();
+        finish();
+
+        assertEquals(0, depot.status().received().snapshots());
+    }
+
     @RepeatedTest(SEEDS)
     void aWaitForALocalWriteDoesNotWaitForAnInstall() {
         returnTooLate();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.clock.Tag;
 import tideline.log.Extent;
 import tideline.log.LogDamagedException;
 import tideline.log.Read;
@@ -25,10 +26,14 @@ public final class Replay {
      * @throws LogDamagedException if the log cannot supply what the store lacks
      */
     public static void run(Storage storage, long wallMillis) {
-        ClockMap applied = storage.store().applied();
-        if (!logged(storage).covers(applied)) {
+        Coverage logged = logged(storage);
+        List<Tag> unlogged = storage.store().applied().heads().stream()
+                .filter(head -> !logged.covers(head))
+                .toList();
+        if (!unlogged.isEmpty()) {
             // The crash came between a snapshot's install and the raising of the log's maps, or the log is new.
-            storage.log().raise(applied);
+            // The other heads stay above the cutoff: with an unsent write below it, a depot would need a snapshot.
+            storage.log().raise(ClockMap.of(unlogged));
         }
         storage.salvage().forEach(salvage -> Room.suffices(() -> takeBack(salvage, storage, wallMillis)));
         applyLogged(storage);
