@@ -30,5 +30,18 @@ about its own writer.
 A cache in front of a table on disk would have put a miss path into every walk. Instead the same packed pages and their hash index are mapped from scratch files (`MappedPages`), and the kernel evicts the cold ones.
 One megabyte and a bit for each clock stay on the heap. A replica that is sent years of clocks saves them 5,000 at a time, as they share a lane with clients' writes.
 
-This is checked by a test with a year's clocks, but was not timed on real processes. Two costs remain that grow with the lineage: a start reads all of it, and a train that has been away for a year, with its disk intact,
-is counted by one walk on the event loop.
+**A year away.** We thought that this was enough, until we ran it on real processes (`bench snapshot --restarts 365`). The train never finished its install. Joining a year-old map with a new one walked all 876,000 clocks,
+and the store retried the join whenever a local write got in first. The same retry is in `9e0b540`. Now the long join is made once, and only the writes since are joined, under a lock.
+
+The walk is mostly gone too. A writer that has never been restored or wiped has one unbranched line of clocks, so any deeper clock covers a shallower one, up to a tick that the lineage notes.
+Covering, counting and meeting take one step for such a writer. One that has forked is still walked, so these costs come back in proportion to the writers that ever have.
+
+| a train returns by snapshot, 100,000 assets | seconds | slowest write on the train, and on the depot |
+|---|---|---|
+| after 365 restarts of every writer, before the mend | not in 9 minutes | |
+| after the mend | 7.4 | 155 and 74 ms |
+| the same to an empty disk | 5.8 | 113 and 19 ms |
+| no restarts | 2.5 | 47 and 43 ms |
+| the same to an empty disk | 7.8 | 153 and 321 ms |
+
+Each is one run on a busy machine, whose noise is as large as any difference in the last column. A year's clocks are 27 MB on the link. A start still reads the whole lineage.

@@ -3,6 +3,7 @@ package tideline.store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.store.TestReplica.key;
 import static tideline.store.TestReplica.put;
 
 import java.io.IOException;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,9 +27,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
+import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
 
@@ -71,6 +80,40 @@ class SnapshotTest {
                 < 1_000);
         train.installFrom(depot, train.store.applied());
         assertTrue(TestReplica.export(depot.store).equals(TestReplica.export(train.store)));
+    }
+
+    /** A forked writer's clocks must be walked one by one, which takes far longer than a local write. */
+    @Test
+    void anInstallOfALongLineageEndsAlthoughLocalWritesGoOn() {
+        Lineage fleet = new Lineage();
+        fleet.add(new Clock(-1, "restarted", List.of()));
+        List<Write> firstWrites = new ArrayList<>();
+        for (int clock = 1; clock <= 30_000; clock++) {
+            fleet.add(new Clock(clock, "restarted", clock == 1 ? List.of() : List.of(new Tag(clock - 1, 1))));
+            firstWrites.add(new Write(new Tag(clock, 1), clock, Op.PUT, Merge.LATEST, key("r"), List.of(), List.of()));
+        }
+        depot.receive(firstWrites, fleet);
+        train.lineage.add(fleet.require(-1));
+        train.receive(firstWrites.subList(0, 1), fleet);
+
+        List<SnapshotChunk> chunks = depot.snapshot(ClockMap.EMPTY, new byte[0]);
+        CompletableFuture<Void> install = CompletableFuture.runAsync(() -> {
+            try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+                installer.begin(depot.store.applied());
+                TestReplica.stage(chunks, installer);
+                installer.install(depot.store.applied());
+            }
+        });
+        int written = 0;
+        for (; !install.isDone() && written < 300_000; written++) {
+            train.write(List.of(put("own", "n", "" + written)), 0);
+            LockSupport.parkNanos(100_000);
+        }
+        assertTrue(install.isDone());
+        install.join();
+        assertEquals(
+                firstWrites.size() + written,
+                new Coverage(train.lineage, ClockMap.EMPTY).countMissing(train.store.applied()));
     }
 
     @Test
