@@ -98,6 +98,16 @@ last rule judging at the end of the turn, as the old one did, or after a second:
 The other two old seeds (22325845121 and 22325846746, on d1d1808) had eight slots, and were what we first said: a link that carried 2.5 KB/s, full for the whole minute, of
 messages that 100-byte reads kept from being joined. The shipped reads are 1 MB, so there is nothing to mend, and they stay unexcused. That has not recurred since.
 
+## 200,000 seeds with reclaiming and compacted transfers
+
+On fd78d28, from seed 640000000000, 199,987 were clean. They took about eight minutes on 80 cores. None lost a write, brought one back, showed a hole, said a false `current` or raised a false alarm.
+The other 13 replay on that commit only:
+
+| seeds | what |
+|---|---|
+| 640000142763 | **A depot crashed.** Its feed joined a writer's blocks from before and after a snapshot, whose ticks are not consecutive. The feed now skips such a stretch, and `SnapshotTest` holds it. |
+| 640000 followed by 002819, 008464, 074460, 083087, 093255, 119793, 141632, 155404, 165509, 172437, 191418, 199972 | Not current within a minute while writes went on. Each has a 3 KB log, and at least eleven end with a replica below a cutoff, but not every laggard had earned the excuse. We did not trace them, they stay unexcused, and they were not taken on to convergence. |
+
 ## What we guessed wrong
 
 - **That it would find lost writes.** It found none. Its [bugs](bugs.md) were one crash, and otherwise stalls or waste: a flag that never cleared,

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.log.LogLimits;
 import tideline.record.Field;
 import tideline.record.Op;
 import tideline.sync.State;
@@ -81,6 +82,34 @@ class SnapshotTest extends Script {
         finish();
 
         assertEquals(0, depot.status().received().snapshots());
+    }
+
+    /** The log has a writer's ticks from before the snapshot and from after it, which no one block can hold. */
+    @RepeatedTest(SEEDS)
+    void aFeedThatIsHeldUpAcrossAnInstallDoesNotJoinTheWritesOnEitherSide() {
+        Machine source = addDepotWithWitness();
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        depot = fleet.addDepot("depot-2", "depot-1");
+        fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        depot.slowDown(Lane.LIVE, 600_000);
+        save(depot, 1);
+        fleet.runFor(ofMillis(20));
+        depot.slowDown(Lane.LIVE, 0);
+        save(source, 1);
+        runUntilCaughtUp(depot);
+
+        Runnable rejoin = fleet.network().separate(source, depot);
+        fleet.runFor(ofSeconds(15));
+        save(source, 1);
+        fleet.runFor(BEYOND_RETENTION);
+        rejoin.run();
+        runUntilCaughtUp(depot);
+        save(source, 1);
+        fleet.runFor(ofSeconds(600));
+
+        finish();
+        assertEquals(1, depot.status().received().snapshots());
     }
 
     @RepeatedTest(SEEDS)

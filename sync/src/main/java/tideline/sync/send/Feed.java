@@ -62,7 +62,9 @@ public final class Feed {
         if (context.nowMillis() < restUntilMillis || joining || to == from) {
             return;
         }
-        if (followers.isEmpty() || to - from > context.tuning().liveWrites()) {
+        // A snapshot leaves a gap in its writers' ticks, and the blocks on either side of it cannot be joined.
+        boolean spansInstall = from < log.raisedAt();
+        if (followers.isEmpty() || spansInstall || to - from > context.tuning().liveWrites()) {
             end = to;
             return;
         }
