@@ -88,7 +88,7 @@ class SnapshotTest {
         Lineage fleet = new Lineage();
         fleet.add(new Clock(-1, "restarted", List.of()));
         List<Write> firstWrites = new ArrayList<>();
-        for (int clock = 1; clock <= 30_000; clock++) {
+        for (int clock = 1; clock <= 200_000; clock++) {
             fleet.add(new Clock(clock, "restarted", clock == 1 ? List.of() : List.of(new Tag(clock - 1, 1))));
             firstWrites.add(new Write(new Tag(clock, 1), clock, Op.PUT, Merge.LATEST, key("r"), List.of(), List.of()));
         }
@@ -105,7 +105,7 @@ class SnapshotTest {
             }
         });
         int written = 0;
-        for (; !install.isDone() && written < 300_000; written++) {
+        for (; !install.isDone() && written < 150_000; written++) {
             train.write(List.of(put("own", "n", "" + written)), 0);
             LockSupport.parkNanos(100_000);
         }
