@@ -86,3 +86,5 @@ to meet in one order within one transfer, so a scripted test has it. The simulat
 
 Of 20,000 seeds before the review's mends, with 13,724 joins of which 908 were thrown away, two failed. One was a gap in an audit of resumed frames. In the other, 235995086116, every answer was right but a replica did not
 catch up within a minute under load: with 3 KB logs and removals reclaimed after 2 s, each second pass was whole and so refused. That is a real limit: **`--reclaim-after` must be well above the time that a transfer takes.**
+
+After them, [200,000 seeds](simulator.md) lost no write and brought none back. Thirteen failed in other ways.

@@ -106,7 +106,14 @@ The other 13 replay on that commit only:
 | seeds | what |
 |---|---|
 | 640000142763 | **A depot crashed.** Its feed joined a writer's blocks from before and after a snapshot, whose ticks are not consecutive. The feed now skips such a stretch, and `SnapshotTest` holds it. |
-| 640000 followed by 002819, 008464, 074460, 083087, 093255, 119793, 141632, 155404, 165509, 172437, 191418, 199972 | Not current within a minute while writes went on. Each has a 3 KB log, and at least eleven end with a replica below a cutoff, but not every laggard had earned the excuse. We did not trace them, they stay unexcused, and they were not taken on to convergence. |
+| 640000 followed by 002819, 008464, 074460, 083087, 093255, 119793, 141632, 155404, 165509, 172437, 191418, 199972 | Not current within a minute while writes went on. They stay unexcused. In a scratch copy without that check, all twelve converged once writes stopped, with every other check holding. |
+
+From their stories, the twelve seem to be of four kinds. None was mended.
+
+- Seven: the laggard's own depot installed two to six snapshots in that minute, with a 3 KB log elsewhere among the depots. **Each install raises a depot's cutoff, and so sends all that follow it to a snapshot too.**
+- Two (083087, 172437): snapshot after snapshot from a depot with a 20 KB log, where only 3 KB is excused.
+- Two (119793, 155404): beside excused laggards, another train happened to be catching up at the moment of the check.
+- One (199972): a delta in 100-byte reads, which had made up nine tenths of its gap, and ended 3 s later.
 
 ## What we guessed wrong
 
