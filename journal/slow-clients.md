@@ -63,5 +63,9 @@ Both are back as they were, and scheduled reads got a window nearly seven times 
 
 The first mend broke an older test: a replica on a full disk could no longer replay as much as it had held. A start may now use three fifths of the heap, as before.
 
-**What remains.** A record of millions of fields takes minutes to read on a small heap, since the passes over it grow as the window shrinks, and other *long* reads queue
-behind it. A 16 MiB batch of one-byte fields takes about 150 MB as objects, so heaps much under 256 MB are safe only from ordinary requests.
+**What remains.** The long form still fails on some seeds, in two ways. Neither has given a wrong answer. Of the last five fresh seeds at 256 MB, with loads of 30 MB, two passed.
+
+- *One batch that adds over a million fields to one record* takes some 220 bytes a field on its way to the log, as edits and in `Standing`. That ended a 256 MB depot
+  (`--seed 642342267966 --load 30`), and not one of 512 MB. The cure is to keep a request's fields as offsets into its body, and to let `Standing` forget the fields that no later edit names.
+- *A crowd reading a record of 1.5 million fields* waits more than two minutes (`--seed 642342267967 --load 30`). Each read is many passes without a pause, a small heap
+  has one permit for long reads, and other long reads queue behind them. Such records need a permit of their own, and fewer passes.
