@@ -39,7 +39,7 @@ class Overwrites:
             if answer.status == 200 or reached > len(self.writes):
                 self.writes += writes
             self.tags += answer.json["tags"] if answer.status == 200 else []
-        return self.tags[-1]
+        return self.tags[-1] if self.tags else None
 
     def progress(self, replica):
         answer = replica.get(f"/v1/records/progress/{self.collection}")

@@ -157,8 +157,7 @@ def a_train_that_never_stays(trial):
     trial.check("resumption", train.shows(last, 0), f"{carried(train)} bytes have crossed, and a snapshot of 8 MB is not in")
 
 
-@scenario(seconds=170)
-def between_partitioned_depots(trial):
+def between_partitioned_depots(trial, abandoned):
     east, west = two_depots(trial.fleet)
     rover, local = trial.fleet.train("rover").dials(east, west), trial.fleet.train("local").dials(west)
     trial.fleet.start()
@@ -167,12 +166,18 @@ def between_partitioned_depots(trial):
     last, _ = eastern.write(GAP), western.write(GAP)
     eastern.go_on(rover, west)
     western.go_on(rover)
-    for depot in east, west, east:
+    for depot in [east, west][-abandoned:]:
         move(rover, depot)
-        until(lambda: method(rover) == "compacted", 25)
+        # For a moment the method is still that of the transfer which this depot cannot go on with.
+        switched = until(lambda: rover.logged(f"from {depot.name} comes compacted") and method(rover) == "compacted", 60)
+        trial.check("compacted", switched, f"no switch: {rover.status()['links']}")
         receives(rover, 700_000)
+    move(rover, east)
+    if abandoned == 2:
+        receives(rover, 8_000_000, 90)
+        rover.links[east].heal()
     trial.check("resumption", rover.shows(last, 120), f"no end at the depot where it stayed: {rover.status()['links']}")
-    trial.check("checker", rover.status()["received"]["compacted"], "nothing came compacted")
+    trial.equal("compacted", rover.status()["received"]["compacted"], 2 - abandoned, f"compacted, with {abandoned} abandoned")
     move(rover, west, None)
     trial.check("convergence", rover.shows(mark(west, "west")), "the other depot's writes did not reach the train")
     time.sleep(10)
@@ -182,3 +187,14 @@ def between_partitioned_depots(trial):
     for replica in east, west, local:
         got = replica.status()["received"]
         trial.equal("depots-spared", (got["snapshots"], got["compacted"]), (0, 0), f"{replica.label}: snapshots, compacted transfers")
+
+
+@scenario(seconds=170)
+def compacted_between_partitioned_depots(trial):
+    between_partitioned_depots(trial, abandoned=1)
+
+
+@scenario(seconds=170)
+def twice_abandoned_between_partitioned_depots(trial):
+    """After two transfers that came to nothing, a train stays with the delta."""
+    between_partitioned_depots(trial, abandoned=2)
