@@ -24,7 +24,9 @@ so the 45-second rule decides as it would there. That reproduces bytes and decis
 - **The first rehearsal filled four of five disks.** A replay outruns compaction, so a store that should have settled at about 17 GB passed 23 on the way. A replay now waits for compaction
   once it has used a third of the room that was free when it last did. Even so 58 million assets came within 1.3 GB of the limit, so we gave up the 70 that we had planned.
 - **We guessed that one web server could feed 85 machines.** It sent 200 MB/s, and they need 600 GB. Ten mirrors did it.
-- **A time limit of our own ended a full-size preparation just short of its end**, and that run gave no figures. With the depot's prepared snapshots it takes 14 minutes or more, where it had taken 8.
+- **A time limit of our own ended a full-size preparation just short of its end**, and that run gave no figures. With the depot's prepared snapshots it takes 10 to 14 minutes, where it had taken 8.
+- **Linked copies hold on to disk.** A train that takes 644 million writes one by one rewrites its whole store, while the folder that it was copied from keeps the old files. That filled the machine's 80 GB
+  in the one full-size run with `--catch-up exact`. It needs about 100.
 - **Faults spaced by bytes began before the switch to compacted**, so they measured the delta. They now wait for it, and `--early-faults` is the old way.
 - **A depot's cost while no train returns is a poor baseline.** In the rehearsal it was higher than its cost during the returns, we think because a depot that has just started is compiling and
   compacting. So the published figure counts all that the depot did.
