@@ -36,12 +36,13 @@ and the store retried the join whenever a local write got in first. The same ret
 The walk is mostly gone too. A writer that has never been restored or wiped has one unbranched line of clocks, so any deeper clock covers a shallower one, up to a tick that the lineage notes.
 Covering, counting and meeting take one step for such a writer. One that has forked is still walked, so these costs come back in proportion to the writers that ever have.
 
-| a train returns by snapshot, 100,000 assets | seconds | slowest write on the train, and on the depot |
-|---|---|---|
-| after 365 restarts of every writer, before the mend | not in 9 minutes | |
-| after the mend | 7.4 | 155 and 74 ms |
-| the same to an empty disk | 5.8 | 113 and 19 ms |
-| no restarts | 2.5 | 47 and 43 ms |
-| the same to an empty disk | 7.8 | 153 and 321 ms |
+Before the mend the train was not current after nine minutes. After it, on an idle machine of 8 cores, with 100,000 assets and 3,000 writes a second, run alternately:
 
-Each is one run on a busy machine, whose noise is as large as any difference in the last column. A year's clocks are 27 MB on the link. A start still reads the whole lineage.
+| a train returns by snapshot | seconds | the train's slowest write, ms | the depot's |
+|---|---|---|---|
+| after 365 restarts of every writer | 4.3 / 5.2 / 7.0 | 71 / 86 / 145 | 86 / 87 / 95 |
+| after none | 1.4 / 1.4 / 1.5 | 27 / 20 / 55 | 24 / 17 / 29 |
+| with an empty disk, after 365 | 3.6 / 4.6 / 5.8 | 59 / 85 / 176 | 25 / 40 / 32 |
+| with an empty disk, after none | 1.9 / 1.8 / 2.1 | 33 / 44 / 44 | 17 / 20 / 25 |
+
+So a year's clocks, 27 MB on the link, still add up to about 0.1 s to the slowest write. We have not found where. A start still reads the whole lineage.

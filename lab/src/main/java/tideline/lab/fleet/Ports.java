@@ -1,7 +1,12 @@
 package tideline.lab.fleet;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -15,6 +20,9 @@ public final class Ports {
 
     private static int next = ThreadLocalRandom.current().nextInt(FIRST, END);
 
+    /** A port stands unused until its replica starts, so other processes are warned off by a UDP socket of that number. */
+    private static final Map<Integer, DatagramSocket> claims = new HashMap<>();
+
     private Ports() {}
 
     /** The first of {@code count} consecutive ports that are free, and that this process has not just handed out. */
@@ -22,15 +30,19 @@ public final class Ports {
         for (int tried = 0; tried < END - FIRST; tried += count) {
             int first = next + count <= END ? next : FIRST;
             next = first + count;
-            if (IntStream.range(first, next).allMatch(Ports::isFree)) {
+            if (IntStream.range(first, next).allMatch(Ports::claim)) {
                 return first;
             }
         }
         throw new IllegalStateException("no " + count + " consecutive ports are free");
     }
 
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port)) {
+    private static boolean claim(int port) {
+        try {
+            if (!claims.containsKey(port)) {
+                claims.put(port, new DatagramSocket(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)));
+            }
+            new ServerSocket(port).close();
             return true;
         } catch (IOException _) {
             return false;
