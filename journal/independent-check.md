@@ -4,12 +4,13 @@ Written by someone who wrote none of Tideline and did not read its tests, rig or
 behind proxies of its own, and knows replicas only by their flags, ports and data folders. Source was read only to explain findings.
 A second such person judged the checks that had been replaced, added what the documents had come to claim, and made the runs on f013a46 and 5e1a4e6.
 A third made the run on 758644e, with the checks unchanged. A fourth read the changes since c064007, aimed ten more scenarios at them,
-and made the runs from ad5abd1 on.
+and made the runs from ad5abd1 on. A fifth checked [what was added after 9e0b540](#the-round-after-9e0b540).
 
     audit/run                       # everything, with a fresh seed; a verdict for each claim; exit code 1 unless all held
     audit/run --seed N retention    # one scenario. The seed fixes the choices, though not the timing.
 
-It needs Python 3.11 and `openssl`. Two claims need more, and count as not checked without it: the right to mount a tmpfs, and libfaketime.
+It needs Python 3.11 and `openssl`. Three claims need more, and count as not checked without it: the right to mount a tmpfs, libfaketime,
+and the previous release, whose `bin/tideline` is named in `AUDIT_PREVIOUS`. It does not rebuild a tree that has changed.
 
 ## How it judges
 
@@ -156,3 +157,69 @@ Since then, three of these were tightened. The excuse is now [earned by each rep
 `BlocksTest` demands exactly the cut that the design makes, under 7 MiB, and of joined blocks too.
 
 The other changes add cases, or follow a signature. Waiting for idleness only once, and drawing a history on more threads, make nothing easier.
+
+
+## The round after 9e0b540
+
+The fifth checker wrote none of Tideline, and added 12 claims and 24 scenarios. **On c04ba8c, whose replica is that of 5491c61, the round's last fix,
+all 78 scenarios and all 46 claims held,** in the only whole run made there. No run showed a wrong answer, a lost write, a deleted record come back, or a replica that ended.
+
+Two oracles are new. In one (`oracle/sequence.py`) a client numbers its puts and deletes, and each scan or query must equal the outcome of some first *n* of them,
+so ranges of keys from different instants cannot pass. In the other, every replica adds jobs and deletes those of others: none may come back, and none may vanish unless it was deleted.
+With `lab/planted/skipped-tail.patch` the first failed, and with `reclaim-trims-anyway.patch` the second and the merge model did.
+
+| verdict line | claims, and where they are made | how it is checked |
+|---|---|---|
+| compacted | Chosen beyond 45 s of the link; not with `exact`, nor where little is overwritten, nor after two abandoned; its counter; the feed's `reset` (I, long-gaps) | 20 to 30 MB of overwrites at 2 Mbit/s |
+| one-instant | Pieced snapshots install together, at one map (long-gaps) | Reads throughout, against the numbered writes |
+| resumption | What has arrived is kept, and the transfer ends (long-gaps) | Up to ten kills of either end and changes of depot; a change after every megabyte |
+| depots-spared | A train between partitioned depots causes no snapshot (long-gaps) | The counters of both depots, and of another train |
+| prepared | It gives the same records, and may be lost or damaged (long-gaps) | Four gaps, with changes of depot, kills, flipped bits and a deleted folder |
+| reclaiming | Nothing comes back and nothing is lost (I, reclaiming) | The merge model and the jobs, with absences, old and wiped disks of trains and depots, and interrupted whole snapshots |
+| survival, no-stall | Huge records cost time, never the process; long reads hold up nobody (api, queries) | The requests that ended or stalled 9e0b540, at full size on the default heap; sorts and indexes over 2.4 GB of keys |
+| conditional | Checked as the write is saved; one failure fails a batch (I, api) | Eight clients count on one record, across kills, while another replica edits it |
+| isolation | `--isolated`; the `Host` check (I, runbook, security) | The runbook's way to undo a mistake, with a record of 3 MiB; DNS rebinding |
+| queries | One instant, fresh, the same with an index; live after a snapshot; indexes are derived (I, queries) | The numbered writes under faults, with indexes dropped, deleted and restored from the past |
+| mixed-fleet | Links and folders of 9e0b540, and the way back (upgrades, runbook) | The real old program on half of a fleet under faults, then upgraded |
+
+**Not checked,** beyond the list above. Any figure, including the 10% that may be sent again, and any transfer over about 150 MB. Queries' operators beyond equality, ranges and `$in`, and bookmarks.
+That sweeping frees space. An old replica below the reclaimed map. The scrub, tickets, `--allow-origin`, revocation over links, and messages that resume after a cut, except as they happened by the way.
+Small heaps. Lists of a much rewritten record were tried at 15 MB, not at 1 MB across 60 flushes.
+
+### Findings
+
+| | what | scenario | found on | outcome |
+|---|---|---|---|---|
+| 13 | **A train that kept changing depot never finished.** Each change lost the page in progress, 2 MB on the wire. After 16 MB, a snapshot of 8 MB was not in. | `compacted_from_depot_to_depot`, then `a_train_that_never_stays` | bd9a06e | Mended in 05876f2 for snapshots made on demand. **A prepared one still loses a shard,** as long-gaps.md now says. |
+| 14 | A sorted query read its collection again for each 8 MB of sort keys: 300 times, and no answer in 240 s. | `greedy_queries` | bd9a06e | Mended; held from 8a6ce7f on |
+| 15 | One planted bug's patch no longer applied. | | 8a6ce7f | c79fbfa |
+
+The estimate that decides a switch is rough. For much the same two minutes of delta it said 53, 200 and 294 s, so a gap near the 45 s may go either way.
+
+### Checks that were wrong
+
+The checker replaced these, and no second person has yet judged them, except where the table says so.
+
+| what was wrong | replacement |
+|---|---|
+| A `GET` was expected to equal its line of the export, but now has `written_at_millis`, as api.md says. | That field must be there, and lie within the run. The rest is compared as before. |
+| To allow padding, the merge model ignored other collections. A reviewer saw that it would miss a stray record. | Only the padding's collections are passed over. |
+| The model forgot that a train gets one depot's edits through the other. | It waits for them, and counts them as held. |
+| A train was expected to come compacted after two abandoned transfers, against rule 3 of long-gaps.md. | Two scenarios, with one abandoned and with two. They wait for the log to say that a switch was made. |
+| A snapshot was taken to be under way, but an earlier lease had kept the log, so a delta rightly brought everything. | Both logs must have been cut first. |
+| Conditional writes ran for 35 s, and on a busy machine made too few increments to count. | They run until 150 have won. |
+| The first prepared scenarios never got a prepared snapshot, and a busy proxy carried an eighth of its rate, so that one timed out. | A small log forces steps, and the run must show that pages were merged. The new scenarios' proxies pass larger pieces. |
+| A client of the checker's could die unnoticed, and one did. | That fails the scenario. |
+
+### Runs
+
+| commit | seed | scenarios | outcome |
+|---|---|---|---|
+| bd9a06e | 141993163 | the old 54, at a load average of up to 270 | Two failed for `written_at_millis`. `wide_records` passed its 60 s with exports that then were identical, probably from the load. No libfaketime. |
+| bd9a06e | 291846283, 792602210, 928979602, 848899400, 721466264 | the new ones, as first written | **Findings 13 and 14,** and wrong checks |
+| bd9a06e | 371246721, 238678152, 873483865, 191115303, 856571822 | merges, `wide_records`, reclaiming, prepared, roaming | held |
+| 8a6ce7f | 600058380 | 17, then 8 | 13 and 14 are gone. The check between partitioned depots was wrong, twice. |
+| 60a5fe3 | 600058380 | its two replacements | held |
+| c04ba8c | 956332258 | all 78, ten at a time, in 431 s | **All held.** |
+| c04ba8c | 456769293 | the four that use the merge model, made stricter | Three held. `interrupted_whole_snapshots` met the delta that it did not expect. |
+| c04ba8c | 456769293, 398655291 | its replacement | held |

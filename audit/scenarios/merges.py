@@ -14,6 +14,8 @@ RECORDS, FIELDS = 300, "abc"
 
 
 class Editors:
+    padding = ()  # The collections that a scenario fills beside the edited one.
+
     def __init__(self, trial, *flags):
         self.trial, self.random, self.stamps = trial, trial.random, itertools.count(1)
         self.depot = trial.fleet.depot("depot", *flags)
@@ -64,8 +66,9 @@ class Editors:
         return status["unsent_writes"] == status["log"]["leases"] == 0
 
     def compare(self, replica):
-        export = map(json.loads, replica.get("/v1/export").raw.splitlines())
-        shown = {int(r["id"]): r for r in export if r["collection"] == "m"}
+        export = [r for r in map(json.loads, replica.get("/v1/export").raw.splitlines()) if r["collection"] not in self.padding]
+        self.trial.equal("merge", [r for r in export if r["collection"] != "m"], [], f"stray records on {replica.label}")
+        shown = {int(r["id"]): r for r in export}
         for number in range(RECORDS):
             held, found = self.held[replica][number], shown.get(number)
             expected = model.record(held)

@@ -4,7 +4,7 @@ import itertools
 import random
 import time
 
-from harness.data import SHORT, fill
+from harness.data import SHORT, fill, has_left_the_log
 from harness.fleet import until
 from harness.link import spawn
 from harness.load import Load
@@ -34,7 +34,8 @@ class Wanderers(Editors):
         self.trains = [trial.fleet.train(f"train-{n}", *RECLAIMING).dials(*self.depots) for n in range(3)]
         self.held = {replica: collections.defaultdict(set) for replica in trial.fleet.replicas}
         trial.fleet.start()
-        for collection in "az" if ballast else "":
+        self.padding = ("a", "z") if ballast else ()
+        for collection in self.padding:
             fill(self.depots[0], collection, ballast, self.random, size=500)
         trial.converges("the start")
         part(*trial.fleet.replicas)
@@ -128,6 +129,9 @@ def interrupted_whole_snapshots(trial):
         editors.meet(train, editors.depots[0])
         editors.edit(train)
         editors.forget(messenger)
+        # The lease of an earlier, interrupted snapshot keeps a log for a minute, and a delta would be over at once.
+        missed = editors.last_tags[editors.depots[0]]
+        trial.check("retention", until(lambda: all(has_left_the_log(depot, missed) for depot in editors.depots), 90), "logs were not cut")
         for share, depot in zip((3_000_000, 500_000), chance.sample(editors.depots, 2)):
             train.links[depot].heal(100_000 if share < 1_000_000 else 200_000)
             editors.arrives(train, depot)
