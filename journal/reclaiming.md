@@ -58,14 +58,17 @@ On disk it is a sawtooth between 3.7 and 9 MB with no trend. The lineage is not 
 
 **A sweep** reads the whole store. With a million assets (`--assets 1000000 --preload`) the day's four sweeps took 21 to 24 CPU-seconds, so about 0.03 of a core at a hundred times that. It was not run at full size.
 
-**A queue** (`bench queue`, real processes on a busy machine, `--reclaim-after 60s`):
+**A queue** (`bench queue`, real processes, `--reclaim-after 60`):
 
 | ids put and deleted | a poll before reclaiming | after: p50, depot and train | p99 |
 |---|---|---|---|
-| 3 million | 932 ms | 1.7 and 2.5 ms | 3.5 and 6.2 ms |
-| 100 million | 8,368 ms | 1.0 and 1.9 ms | **14.2 and 13.5 ms** |
+| 3 million, on a busy machine | 932 ms | 1.7 and 2.5 ms | 3.5 and 6.2 ms |
+| 100 million, likewise | 8,368 ms | 1.0 and 1.9 ms | **14.2 and 13.5 ms** |
+| 100 million, on an idle one | 9,416 ms | 0.8 and 1.0 ms | 3.0 and 2.7 ms |
+| the same, seed 428971551183146 | 10,728 ms | **246** and 1.4 ms | **267** and 4.8 ms |
 
-The target was 10 ms. The median does not grow with the ids, so we think that the tail was the machine's, but did not show it.
+The target was 10 ms, and **the last run shows a fault that is not yet mended**. Its depot had finished sweeping, but 16 MB of files were left, and each poll spent its time in one RocksDB seek.
+Our guess is that the markers of deleted rows reached the last level, which `Database.compact` does not force to be rewritten.
 
 ## What went wrong
 
