@@ -223,3 +223,6 @@ The checker replaced these, and no second person has yet judged them, except whe
 | c04ba8c | 956332258 | all 78, ten at a time, in 431 s | **All held.** |
 | c04ba8c | 456769293 | the four that use the merge model, made stricter | Three held. `interrupted_whole_snapshots` met the delta that it did not expect. |
 | c04ba8c | 456769293, 398655291 | its replacement | held |
+
+**A second reader** judged the replaced checks. Three are sound, and three could not be judged, since their first forms were never committed. Two are less strict than they should be, and are still to be restored:
+with two abandoned transfers, `between_partitioned_depots` lifts the link's cap before its time limit starts; and `interrupted_whole_snapshots` no longer has a train return while a lease still holds the log.
