@@ -49,6 +49,30 @@ class FlappingLinkTest extends Script {
         assertMostBytesAreProgress(depot, train);
     }
 
+    /** Small blocks are joined for the wire, and a join that took in the newer writes would never be the same twice. */
+    @RepeatedTest(SEEDS)
+    void smallWritesCrossThoughTheirSendersGoOnWriting() {
+        fleet.tune(Tuning.DEFAULT);
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 1 << 20));
+        link();
+        whileApart(() -> {
+            for (int i = 0; i < 60; i++) {
+                saveValue(train, "up" + i, 500);
+                saveValue(depot, "down" + i, 500);
+            }
+        });
+        WriteSet saved = fleet.clients().saved();
+        writeEvery(ofSeconds(6));
+        keepWriting(train, depot);
+        flap();
+
+        fleet.runFor(ofSeconds(60));
+
+        assertTrue(train.shown().containsAll(saved), fleet::toString);
+        assertTrue(depot.shown().containsAll(saved), fleet::toString);
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void aSnapshotKeepsWhatCrossed() {
         fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));

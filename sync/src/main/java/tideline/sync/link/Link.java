@@ -170,6 +170,11 @@ final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public OptionalLong cutMessageEndAfter(long logPosition) {
+        return resumption.cutMessageEndAfter(logPosition);
+    }
+
+    @Override
     public void drop(String reason) {
         if (closed) {
             return;

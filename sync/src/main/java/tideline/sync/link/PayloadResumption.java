@@ -3,6 +3,8 @@ package tideline.sync.link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.MalformedException;
 import tideline.sync.Event;
 import tideline.sync.local.Context;
@@ -28,7 +30,7 @@ final class PayloadResumption {
     private final List<PrefixHeld> heldByPeer = new ArrayList<>();
 
     /** The last blocks to arrive, until the next confirmation. A stream that ends drops what it has not yet logged. */
-    private List<byte[]> unconfirmed = List.of();
+    private @Nullable Writes unconfirmed;
 
     private List<PrefixHeld> offered = List.of();
     private long verdictEnd = Long.MAX_VALUE;
@@ -57,7 +59,7 @@ final class PayloadResumption {
                 // The peer had no use for these, and every later handshake would name them again.
                 offered.forEach(name -> prefixes.take(peer.name(), name));
             }
-            PayloadPrefix.of(unconfirmed).ifPresent(this::keep);
+            Optional.ofNullable(unconfirmed).flatMap(PayloadPrefix::of).ifPresent(this::keep);
             partial.ifPresent(this::keep);
         }
     }
@@ -67,9 +69,16 @@ final class PayloadResumption {
         heldByPeer.add(held);
     }
 
+    OptionalLong cutMessageEndAfter(long position) {
+        return heldByPeer.stream()
+                .mapToLong(PrefixHeld::through)
+                .filter(through -> through > position)
+                .min();
+    }
+
     /** The frame for a message, less what the peer already has of it. */
     byte[][] encode(Message message) {
-        unconfirmed = message instanceof Ack ? List.of() : unconfirmed;
+        unconfirmed = message instanceof Ack ? null : unconfirmed;
         byte[][] frame = codec.encode(message);
         for (PrefixHeld held : heldByPeer) {
             if (PayloadPrefix.continuation(frame, held) instanceof Continuation shorter) {
@@ -83,7 +92,7 @@ final class PayloadResumption {
     Message decode(byte[] frame) {
         Message message = codec.decode(frame);
         if (message instanceof Writes writes && !writes.blocks().isEmpty()) {
-            unconfirmed = writes.blocks();
+            unconfirmed = writes;
         }
         verdictEnd = message instanceof Ruling ruling ? ruling.logEnd() : verdictEnd;
         hasCaughtUp |= message instanceof Writes writes && writes.through() >= verdictEnd;

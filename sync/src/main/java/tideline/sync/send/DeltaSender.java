@@ -2,6 +2,7 @@ package tideline.sync.send;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -238,12 +239,14 @@ final class DeltaSender implements Transfer, Feed.Follower {
 
     /** The feed's beats if it has this stretch, and otherwise a read of the log, for a lane to run. */
     private Supplier<Read> stretchUpTo(long end, Coverage held) {
-        if (followsFeed && source.feed().beatsFrom(position) instanceof Read.Found beats) {
+        long from = position;
+        OptionalLong cutEnd = peer.cutMessageEndAfter(from);
+        long stop = Math.min(end, cutEnd.orElse(end));
+        if (followsFeed && source.feed().beatsBetween(from, stop) instanceof Read.Found beats) {
             return () -> beats;
         }
-        long from = position;
-        long limit = followsFeed ? source.feed().nextBeat(from) : end;
-        int bytes = readSize.nextBytes();
+        long limit = followsFeed ? Math.min(stop, source.feed().nextBeat(from)) : stop;
+        int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes();
         return () -> context.log().read(from, limit, held, bytes);
     }
 

@@ -118,14 +118,15 @@ public final class Feed {
     }
 
     /** A message's worth of beats, from the one that holds a position. Null if none does. */
-    Read.@Nullable Found beatsFrom(long position) {
+    Read.@Nullable Found beatsBetween(long position, long limit) {
         Map.Entry<Long, Beat> first = beats.floorEntry(position);
         if (first == null || first.getValue().next() <= position) {
             return null;
         }
         List<Block> blocks = new ArrayList<>();
         long next = first.getKey();
-        for (long bytes = 0; bytes < context.tuning().readBytes() && beats.get(next) instanceof Beat beat; ) {
+        for (long bytes = 0;
+                bytes < context.tuning().readBytes() && next < limit && beats.get(next) instanceof Beat beat; ) {
             blocks.addAll(beat.blocks());
             bytes += beat.sizeBytes();
             next = beat.next();

@@ -30,6 +30,10 @@ final class ReadSize {
     }
 
     int nextBytes() {
-        return blocksAreTiny && linkWasFull ? SHRINKAGE * usualBytes : usualBytes;
+        return blocksAreTiny && linkWasFull ? mostBytes() : usualBytes;
+    }
+
+    int mostBytes() {
+        return SHRINKAGE * usualBytes;
     }
 }

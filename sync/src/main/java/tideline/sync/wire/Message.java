@@ -99,15 +99,16 @@ public sealed interface Message {
      * The sender has kept this much of a payload that an earlier link was cut in. See {@link PayloadPrefix}.
      *
      * @param lastBytes the prefix's last eight
+     * @param through as in the {@link Writes} that was cut, or 0 if it was a chunk
      */
     @Since(3)
-    record PrefixHeld(int sizeBytes, long lastBytes, String sha256) implements Message {
+    record PrefixHeld(int sizeBytes, long lastBytes, String sha256, long through) implements Message {
         ByteWriter writeTo(ByteWriter out) {
-            return out.varLong(sizeBytes).fixedLong(lastBytes).string(sha256);
+            return out.varLong(sizeBytes).fixedLong(lastBytes).string(sha256).varLong(through);
         }
 
         static PrefixHeld readFrom(ByteReader in) {
-            return new PrefixHeld((int) in.upTo(Codec.MAX_FRAME_BYTES), in.fixedLong(), in.string());
+            return new PrefixHeld((int) in.upTo(Codec.MAX_FRAME_BYTES), in.fixedLong(), in.string(), in.varLong());
         }
     }
 

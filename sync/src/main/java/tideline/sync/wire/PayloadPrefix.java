@@ -14,6 +14,7 @@ import tideline.clock.ByteReader;
 import tideline.clock.MalformedException;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.Writes;
 
 /**
  * The first bytes of a message's payload, its blocks or its chunk, which had arrived when a link was cut.
@@ -22,6 +23,9 @@ import tideline.sync.wire.Message.PrefixHeld;
  * or the same chunk, so the receiver says what it has, and the sender leaves that out. The prefix is known by its hash
  * and not by its place in a stream. So neither the streams nor the sender need remember anything, and if the sender's
  * bytes have changed meanwhile, they simply do not match and go whole.
+ *
+ * <p>Small blocks are joined for the wire, and one more of them changes every byte of the join. So the receiver also
+ * says where in the sender's log the message ended, and the sender ends it there again.
  */
 public final class PayloadPrefix {
     /** Anything shorter would save less than naming it costs. */
@@ -30,17 +34,21 @@ public final class PayloadPrefix {
     private final byte[] bytes;
     private final PrefixHeld name;
 
-    private PayloadPrefix(byte[] bytes) {
+    private PayloadPrefix(byte[] bytes, long through) {
         this.bytes = bytes;
-        name = new PrefixHeld(bytes.length, lastLong(bytes), sha256(List.of(bytes), bytes.length));
+        name = new PrefixHeld(bytes.length, lastLong(bytes), sha256(List.of(bytes), bytes.length), through);
     }
 
-    /** These bytes as a prefix, if they are worth keeping. */
-    public static Optional<PayloadPrefix> of(List<byte[]> parts) {
+    /** The blocks of a whole message as a prefix, if they are worth keeping. */
+    public static Optional<PayloadPrefix> of(Writes writes) {
+        return of(writes.blocks(), writes.through());
+    }
+
+    private static Optional<PayloadPrefix> of(List<byte[]> parts, long through) {
         int sizeBytes = sizeOf(parts);
         return sizeBytes < MIN_BYTES || sizeBytes > Codec.MAX_FRAME_BYTES
                 ? Optional.empty()
-                : Optional.of(new PayloadPrefix(join(parts)));
+                : Optional.of(new PayloadPrefix(join(parts), through));
     }
 
     /**
@@ -55,11 +63,15 @@ public final class PayloadPrefix {
             int kind = in.oneByte();
             if (kind == 'k') {
                 Continuation begun = Continuation.readFrom(in);
-                return earlier.apply(begun.prefix()).flatMap(start -> of(List.of(start.bytes, join(begun.rest()))));
+                ByteReader header = new ByteReader(begun.header());
+                long through = skipToPayload(header.oneByte(), header);
+                return earlier.apply(begun.prefix())
+                        .flatMap(start -> of(List.of(start.bytes, join(begun.rest())), through));
             }
-            return skipToPayload(kind, in) ? of(List.of(in.raw(in.remaining()))) : Optional.empty();
+            long through = skipToPayload(kind, in);
+            return of(List.of(in.raw(in.remaining())), through);
         } catch (MalformedException _) {
-            // The cut came before the payload.
+            // It has no payload, or the cut came before that.
             return Optional.empty();
         }
     }
@@ -93,19 +105,18 @@ public final class PayloadPrefix {
         return join(parts);
     }
 
-    /** Reads a header as {@link Codec} writes it. False for a kind of message that has no payload. */
-    private static boolean skipToPayload(int kind, ByteReader in) {
-        if (kind != 'W' && kind != 'S') {
-            return false;
-        }
+    /** Reads a header as {@link Codec} writes it. Returns the log position that it names, or 0 for a chunk's. */
+    private static long skipToPayload(int kind, ByteReader in) {
+        MalformedException.unless(kind == 'W' || kind == 'S', "a message without a payload");
         // The stream, and then a position or a total.
         in.varLong();
-        in.varLong();
-        if (kind == 'W') {
-            in.bool();
-            in.list(ByteReader::varLong);
+        long through = in.varLong();
+        if (kind == 'S') {
+            return 0;
         }
-        return true;
+        in.bool();
+        in.list(ByteReader::varLong);
+        return through;
     }
 
     /** The bytes from {@code from} and before {@code to}. Parts that are wholly inside are shared. */

@@ -25,6 +25,9 @@ public interface Peer {
     /** How fast the link can bring bytes from the peer, however busy either end is. Empty while that is not known. */
     OptionalLong linkBytesPerSecond();
 
+    /** Where the next message ended that the peer holds part of. Only one that ends there too can be resumed. */
+    OptionalLong cutMessageEndAfter(long logPosition);
+
     /** Ends the link, as for a peer that broke the protocol. */
     void drop(String reason);
 }

@@ -45,7 +45,7 @@ class CodecFuzzTest {
                         new Message.Offer(2, 8, ClockMap.EMPTY, map, 0),
                         new Message.Chunk(2, 1, new byte[] {3}),
                         new Message.Continuation(
-                                new Message.PrefixHeld(200, 7, "ab"), new byte[] {'S', 2, 1}, List.of()),
+                                new Message.PrefixHeld(200, 7, "ab", 7), new byte[] {'S', 2, 1}, List.of()),
                         new Message.Ack(2, 1)));
     }
 
