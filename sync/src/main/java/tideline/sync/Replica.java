@@ -19,6 +19,7 @@ import tideline.sync.local.Confirmations;
 import tideline.sync.local.Context;
 import tideline.sync.local.Counters;
 import tideline.sync.local.Held;
+import tideline.sync.local.KnownDepots;
 import tideline.sync.local.Leases;
 import tideline.sync.local.Memo;
 import tideline.sync.local.MemoKeeper;
@@ -74,7 +75,9 @@ public final class Replica {
         Committer committer = new Committer(context, applier, confirmations);
         shown = new Shown(context, confirmations);
         Installation installation = new Installation(context, counters, committer, applier, confirmations, shown);
-        source = new Source(context, counters, leases, confirmations, new Upkeep(context, leases, confirmations));
+        KnownDepots depots = new KnownDepots(context, memo == null ? List.of() : memo.depots());
+        source = new Source(
+                context, counters, leases, confirmations, new Upkeep(context, leases, confirmations), depots);
         sink = new Sink(context, counters, committer, applier, confirmations, new Turn(), installation);
         fleet = new Fleet(context, memo);
         salvager = new Salvager(context, committer, applier, confirmations);
@@ -185,7 +188,8 @@ public final class Replica {
                 fleet.membership(),
                 fleet.contacts(),
                 source.confirmations().confirmed(),
-                source.leases().all());
+                source.leases().all(),
+                source.depots().all());
     }
 
     private void tick() {

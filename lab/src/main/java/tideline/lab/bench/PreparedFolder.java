@@ -47,7 +47,7 @@ final class PreparedFolder implements AutoCloseable {
         this.folder = claim(path, name);
         this.lineage = lineage;
         this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
-        new Memo(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of()).save(new FileDisk(folder.log()));
+        new Memo(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of(), List.of()).save(new FileDisk(folder.log()));
         this.store = RocksStore.open(folder.store(), lineage);
         this.map = store.applied();
         this.freeWhenSettledBytes = freeBytes();

@@ -24,6 +24,7 @@ import tideline.sync.Status;
 import tideline.sync.Tuning;
 import tideline.sync.host.Lane;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.Versions;
 
 /** When a gap that the log covers comes compacted, and when it must not. */
 class CompactionTest extends Script {
@@ -167,6 +168,46 @@ class CompactionTest extends Script {
         finish();
         assertEquals(1, received().compacted());
         assertEquals(0, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatRestartsInAPartitionStillWaitsForAFellowThatItDoesNotList() {
+        depot = fleet.addDepot("depot-1", "depot-2");
+        Machine other = fleet.addDepot("depot-2");
+        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.addTrain("bystander", "depot-2");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        fleet.network().separate(depot, other);
+        Runnable arrive = fleet.network().separate(train, other);
+        missRewrites();
+        fleet.network().setRoute(depot, train, RADIO);
+        exit.run();
+        runUntilCaughtUp(train);
+
+        other.restartWith(other.settings());
+        fleet.network().separate(train, depot);
+        arrive.run();
+        fleet.runFor(ofSeconds(120));
+        finish();
+
+        assertEquals(1, received().compacted());
+        assertEquals(0, snapshotsInstalled());
+    }
+
+    /** Such a depot would take a snapshot from the train at once, and force one on each of its own trains. */
+    @RepeatedTest(SEEDS)
+    void nothingComesCompactedWhileADepotOfTheFirstReleaseIsKnown() {
+        fleet.speak(Versions.OLDEST);
+        Machine old = fleet.addDepot("depot-2", "depot-1");
+        fleet.speak(Versions.NEWEST);
+        leave();
+        fleet.scrap(old);
+        missRewrites();
+        depot.restartWith(depot.settings());
+        returnOver(RADIO);
+
+        assertEveryWriteArrives();
     }
 
     @RepeatedTest(SEEDS)

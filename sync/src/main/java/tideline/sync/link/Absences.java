@@ -33,11 +33,6 @@ final class Absences {
         byName.remove(name);
     }
 
-    boolean hasDepotLeftSince(long millis) {
-        return byName.values().stream()
-                .anyMatch(absence -> absence.role() == Role.DEPOT && absence.heardMillis() > millis);
-    }
-
     List<Status.Absent> describe() {
         Reach reach = reach();
         return byName.entrySet().stream()

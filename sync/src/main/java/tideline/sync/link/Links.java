@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.Event;
+import tideline.sync.Role;
 import tideline.sync.Status;
 import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
@@ -55,7 +56,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         dialler = new Dialler(context, this);
         tree = new Tree(context);
         absences = new Absences(context);
-        snapshotPolicy = new SnapshotPolicy(context, dialler, absences);
+        snapshotPolicy = new SnapshotPolicy(context, dialler, parts.source().depots());
         herald = new Herald(context, standing);
         maySendOnMillis = context.nowMillis();
     }
@@ -89,6 +90,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         sessions.forEach(session -> session.reclaiming().tick());
         leaveBusyDepot();
         prefixes.trim(context.nowMillis());
+        parts.source().depots().forgetLongAbsent();
     }
 
     public void closeAll() {
@@ -182,6 +184,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         snapshotPolicy.onLinkUp(sessions);
         sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
         absences.returned(session.link().name());
+        noteIfDepot(session.link());
         if (parts.logged().firstMissing(common.yours(), 0) < common.yours().size()) {
             standing.onOldDisk(session.link().name(), dialler);
         }
@@ -198,6 +201,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         if (link.session() instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
             scrubber.onLinkClosed(link);
+            noteIfDepot(link);
             if (context.isDepot() && !isUp(link.name())) {
                 absences.left(link, undeliveredWrites);
             }
@@ -236,6 +240,12 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
         return snapshotPolicy.accepts(offering, offeredMillis, sessions, isRestoring());
+    }
+
+    private void noteIfDepot(Link link) {
+        if (context.isDepot() && link.role() == Role.DEPOT) {
+            parts.source().depots().note(link.name(), link.version(), isUp(link.name()));
+        }
     }
 
     private void dropSilent() {

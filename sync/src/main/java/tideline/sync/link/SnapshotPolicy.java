@@ -2,6 +2,7 @@ package tideline.sync.link;
 
 import java.util.List;
 import tideline.sync.local.Context;
+import tideline.sync.local.KnownDepots;
 
 /**
  * Decides whether a depot takes a snapshot that a peer offers. An install raises its cutoff, which forces a snapshot on
@@ -13,14 +14,14 @@ final class SnapshotPolicy {
 
     private final Context context;
     private final Dialler dialler;
-    private final Absences absences;
+    private final KnownDepots depots;
     private final long startedMillis;
     private long firstUpMillis;
 
-    SnapshotPolicy(Context context, Dialler dialler, Absences absences) {
+    SnapshotPolicy(Context context, Dialler dialler, KnownDepots depots) {
         this.context = context;
         this.dialler = dialler;
-        this.absences = absences;
+        this.depots = depots;
         startedMillis = context.nowMillis();
     }
 
@@ -58,6 +59,6 @@ final class SnapshotPolicy {
      */
     private boolean awaitsAFellow() {
         long sinceMillis = context.nowMillis() - context.log().limits().retentionMillis();
-        return absences.hasDepotLeftSince(sinceMillis) || (!dialler.hasHeardFromAll() && startedMillis > sinceMillis);
+        return depots.isAnyAbsent() || (!dialler.hasHeardFromAll() && startedMillis > sinceMillis);
     }
 }

@@ -16,14 +16,22 @@ import tideline.sync.wire.Membership;
  *
  * @param contacts the depots of its fleet that have answered at its peers' addresses
  * @param confirmed this replica's own writes that some peer has
+ * @param depots see {@link KnownDepots}. They come last, where the first release, which lacks them, does not look.
  */
 public record Memo(
-        boolean restoring, Membership membership, List<Contact> contacts, ClockMap confirmed, List<Lease> leases) {
+        boolean restoring,
+        Membership membership,
+        List<Contact> contacts,
+        ClockMap confirmed,
+        List<Lease> leases,
+        List<KnownDepot> depots) {
 
     public static final String FILE = "memo";
     private static final int VERSION = 4;
 
     public record Contact(String address, String name) {}
+
+    public record KnownDepot(String name, int version) {}
 
     public record Lease(String holder, long position) {}
 
@@ -45,7 +53,10 @@ public record Memo(
                     Membership.readFrom(in),
                     in.list(_ -> new Contact(in.string(), in.string())),
                     ClockMap.readFrom(in),
-                    in.list(_ -> new Lease(in.string(), in.varLong())));
+                    in.list(_ -> new Lease(in.string(), in.varLong())),
+                    in.remaining() == 0
+                            ? List.of()
+                            : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE))));
         } catch (MalformedException _) {
             return null;
         }
@@ -53,7 +64,7 @@ public record Memo(
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public Memo forNewLog() {
-        return new Memo(true, membership, contacts, confirmed, List.of());
+        return new Memo(true, membership, contacts, confirmed, List.of(), depots);
     }
 
     public void save(Disk disk) {
@@ -62,6 +73,7 @@ public record Memo(
         out.list(contacts, (contact, _) -> out.string(contact.address()).string(contact.name()));
         confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
+        out.list(depots, (depot, _) -> out.string(depot.name()).varLong(depot.version()));
         byte[] body = out.toBytes();
         int checksum = Checksums.of(body, 0, body.length);
         disk.replace(FILE, new ByteWriter().fixedInt(checksum).raw(body).toBytes());

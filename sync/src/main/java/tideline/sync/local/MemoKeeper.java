@@ -56,6 +56,7 @@ public final class MemoKeeper {
                 || saved.restoring() != memo.restoring()
                 || !saved.membership().equals(memo.membership())
                 || !saved.contacts().equals(memo.contacts())
+                || !saved.depots().equals(memo.depots())
                 || saved.leases().size() != memo.leases().size()
                 || (atRest && !saved.confirmed().equals(memo.confirmed()));
     }

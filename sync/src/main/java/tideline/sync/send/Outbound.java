@@ -235,7 +235,7 @@ public final class Outbound {
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
         long missing = given.missingWrites();
         long relayed = missing - held.countMissing(source.confirmations().written());
-        Need need = Need.of(given, held, resumed, extent, source.snapshots().hasRoom());
+        Need need = Need.of(given, held, resumed, extent, source.snapshots().mayCompact());
         if (need.plan() == Plan.SNAPSHOT && !canSendSnapshot(peer, held, context)) {
             // It is told why when it dials again, once its own writes have been taken.
             peer.drop("it has fallen below the reclaimed map");

@@ -17,8 +17,8 @@ record SnapshotChooser(Context context) {
     /** How much larger a prepared one may be, before a scan of the whole store is worth the saving. */
     private static final double MOST_EXCESS = 1.5;
 
-    /** The time to make one that there is no room to spool. */
-    private static final long NEVER_MILLIS = 1L << 50;
+    /** The cost of one that cannot be had. */
+    static final SnapshotCost NEVER = new SnapshotCost(0, 1L << 50);
 
     private static final byte[] FIRST_KEY = {};
 
@@ -29,7 +29,7 @@ record SnapshotChooser(Context context) {
         Choice choice = choose(base);
         boolean fits = choice.isPrepared()
                 || choice.cost().sizeBytes() < context.storage().disk().usableBytes();
-        return fits ? choice.cost() : new SnapshotCost(choice.cost().sizeBytes(), NEVER_MILLIS);
+        return fits ? choice.cost() : NEVER;
     }
 
     /** Null if one should be made on demand. */

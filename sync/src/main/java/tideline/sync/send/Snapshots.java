@@ -14,6 +14,7 @@ import tideline.store.SnapshotCost;
 import tideline.store.SnapshotReader;
 import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
+import tideline.sync.local.KnownDepots;
 
 /**
  * Finds each waiting peer a snapshot: the one that it had begun, or else a prepared one, or else one made on demand. Of
@@ -35,6 +36,7 @@ public final class Snapshots {
     private record Opened(SnapshotReader reader, Disk.File file) {}
 
     private final Context context;
+    private final KnownDepots depots;
     private final SnapshotChooser chooser;
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final List<SnapshotSender> choosing = new ArrayList<>();
@@ -42,7 +44,8 @@ public final class Snapshots {
     private boolean starting;
     private boolean diskIsFull;
 
-    Snapshots(Context context) {
+    Snapshots(Context context, KnownDepots depots) {
+        this.depots = depots;
         this.context = context;
         this.chooser = new SnapshotChooser(context);
         Disk disk = context.storage().disk();
@@ -73,15 +76,16 @@ public final class Snapshots {
         match();
     }
 
-    /** If not, a peer that the log can serve is better off with that. */
-    boolean hasRoom() {
-        return !diskIsFull;
+    /** Whether a peer that the log can serve may be sent a snapshot instead. */
+    boolean mayCompact() {
+        return !diskIsFull && depots.allKnowOfCompacting();
     }
 
     /** What a snapshot would cost for a peer that holds this. */
     void estimate(Coverage held, Consumer<SnapshotCost> then) {
         ClockMap base = context.store().applied().meet(held);
-        context.loop().offload(Lane.BULK, () -> chooser.costFor(base), then);
+        boolean mayCompact = mayCompact();
+        context.loop().offload(Lane.BULK, () -> mayCompact ? chooser.costFor(base) : SnapshotChooser.NEVER, then);
     }
 
     void await(SnapshotSender sender) {

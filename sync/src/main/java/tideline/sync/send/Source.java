@@ -3,6 +3,7 @@ package tideline.sync.send;
 import tideline.sync.local.Confirmations;
 import tideline.sync.local.Context;
 import tideline.sync.local.Counters;
+import tideline.sync.local.KnownDepots;
 import tideline.sync.local.Leases;
 import tideline.sync.local.Upkeep;
 
@@ -13,21 +14,29 @@ public record Source(
         Leases leases,
         Confirmations confirmations,
         Upkeep upkeep,
+        KnownDepots depots,
         Admission deltaSlots,
         Admission snapshotSlots,
         Feed feed,
         Snapshots snapshots) {
 
-    public Source(Context context, Counters counters, Leases leases, Confirmations confirmations, Upkeep upkeep) {
+    public Source(
+            Context context,
+            Counters counters,
+            Leases leases,
+            Confirmations confirmations,
+            Upkeep upkeep,
+            KnownDepots depots) {
         this(
                 context,
                 counters,
                 leases,
                 confirmations,
                 upkeep,
+                depots,
                 new Admission(context, context.tuning().deltaSlots()),
                 new Admission(context, context.tuning().snapshotSlots()),
                 new Feed(context, confirmations),
-                new Snapshots(context));
+                new Snapshots(context, depots));
     }
 }
