@@ -34,3 +34,12 @@ Damage that nobody reads is [the scrub's](rot.md).
 - A reserve file was not enough to start on a full disk. The backlog that piles up in memory while flushes fail must fit again at replay.
   The first test missed it, because it filled the disk from outside a nearly idle replica.
 - A snapshot that did not fit was fetched again at once: 920 MB in 10 s, on loopback, for a disk of 30 MB. With a pause it is 38 MB.
+
+**A gap that was jumped.** We had taken "caught up with a depot" to mean that a gap in the old log was filled. An outside check chained three depots, cut off the one
+that had a value, and zeroed that value in a train's log. The train's delete went to a depot that never had the value, was reclaimed there, and the record came back.
+
+| option | why not, or why |
+|---|---|
+| Never pass a gap without proof | The newest segment has no checkpoint after it, so its unsent writes would be stranded even when a depot had filled the gap. |
+| Log the whole map before each local write | Exact, but by estimate 4% more log on every train, and the last release could not read it after a rollback. |
+| Use the next checkpoint where there is one, and otherwise the tags that the writes themselves name | Chosen. It is exact but for the newest segment, and there it keeps all that convergence and reclaiming rest on. |

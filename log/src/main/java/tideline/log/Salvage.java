@@ -38,16 +38,19 @@ public final class Salvage {
      * already. There are none if it is spent, or must wait for writes that only a peer can give.
      *
      * @param held what is durable in the new log
-     * @param caughtUp whether a peer has given all it has. Nobody can tell what a gap held, so what follows one waits.
+     * @param caughtUp whether a peer has given all it has. Until then, what follows a gap is not even considered.
      */
     public List<Block> next(Coverage held, boolean caughtUp) {
         dropHeld(held);
-        if (first == null || (firstCheckpoint == null ? !caughtUp : !held.covers(firstCheckpoint))) {
+        if (first == null || (firstCheckpoint != null && !held.covers(firstCheckpoint))) {
             return List.of();
         }
+        // A damaged head is a gap too, since it alone said what came before the segment.
+        int beforeGap = firstCheckpoint == null ? 0 : first.unbroken();
+        boolean passesGap = caughtUp && beforeGap < first.blocks().size() && areGapsFilled(first, held);
         Coverage grown = held.copy();
         List<Block> offered = new ArrayList<>();
-        for (Block block : first.blocks().subList(0, caughtUp ? first.blocks().size() : first.unbroken())) {
+        for (Block block : first.blocks().subList(0, passesGap ? first.blocks().size() : beforeGap)) {
             if (!grown.admits(block.spans())) {
                 break;
             }
@@ -101,6 +104,29 @@ public final class Salvage {
         return segments.stream()
                 .flatMap(name -> remainsOf(name).blocks().stream())
                 .filter(block -> !held.covers(block.spans()));
+    }
+
+    /**
+     * Whether nothing that can still be read names a write that would be missing once the whole segment is placed. The
+     * peer may itself be cut off from whoever has the gap's writes. A delete that overtook its value could be
+     * reclaimed before that value came, and the record would then come back.
+     */
+    private boolean areGapsFilled(Remains remains, Coverage held) {
+        Coverage placed = held.copy();
+        for (Block block : remains.blocks()) {
+            if (!placed.admits(block.spans())) {
+                return false;
+            }
+            placed.add(block.spans());
+        }
+        ClockMap end = segments.size() > 1 ? checkpointOf(segments.get(1)) : null;
+        return end != null
+                ? placed.covers(end)
+                : remains.blocks().stream()
+                        .filter(block -> !held.covers(block.spans()))
+                        .flatMap(block -> block.writes().stream())
+                        .flatMap(write -> write.replaces().stream())
+                        .allMatch(replaced -> placed.covers(replaced.tag()));
     }
 
     private void dropHeld(Coverage held) {

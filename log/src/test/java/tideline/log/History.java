@@ -15,6 +15,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -44,6 +45,16 @@ final class History {
 
     List<Block> nextBy(int writer) {
         add(writer);
+        return blocksFrom(writes.size() - 1);
+    }
+
+    /** A delete of the value that an earlier write set. */
+    List<Block> nextDeleting(int position) {
+        add(1);
+        Write value = writes.get(position);
+        Write made = writes.removeLast();
+        List<Replaced> replaces = List.of(new Replaced(value.tag(), List.of(), true));
+        writes.add(new Write(made.tag(), made.stamp(), Op.DELETE, Merge.KEEP, value.key(), List.of(), replaces));
         return blocksFrom(writes.size() - 1);
     }
 

@@ -63,6 +63,31 @@ class SalvageTest {
     }
 
     @Test
+    void aDeleteNeverOvertakesAValueThatWasInTheGap() {
+        long offset = log.extent().sizeBytes();
+        log.append(history.nextBy(0), 0);
+        log.append(history.nextDeleting(30), 0);
+        disk.open(SEGMENT).write(offset, new byte[16]);
+        Salvage salvage = new Salvage(disk);
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
+        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31), true)));
+    }
+
+    @Test
+    void theNextSegmentSaysWhatAGapHeldEvenIfNoWriteNamesIt() {
+        long offset = log.extent().sizeBytes();
+        log.append(history.nextBy(0), 0);
+        log.append(history.next(1), 0);
+        log.raise(history.mapAt(32));
+        disk.open(SEGMENT).write(offset, new byte[16]);
+        Salvage salvage = new Salvage(disk);
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
+        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31), true)));
+    }
+
+    @Test
     void halfOfATornAppendIsNotSalvaged() {
         long offset = log.extent().sizeBytes();
         log.append(List.of(history.next(1).getFirst(), history.next(1).getFirst()), 0);
