@@ -91,3 +91,7 @@ Of 20,000 seeds before the review's mends, with 13,724 joins of which 908 were t
 catch up within a minute under load: with 3 KB logs and removals reclaimed after 2 s, each second pass was whole and so refused. That is a real limit: **`--reclaim-after` must be well above the time that a transfer takes.**
 
 After them, [200,000 seeds](simulator.md) lost no write and brought none back. Thirteen failed in other ways.
+
+**Ageing by the wall clock was wrong.** We had guarded against a clock that was once ahead, and not against one that was once behind. A depot that ran with its clock a year
+slow, and restarted with it right, took its checkpoints and an absent depot for a year old. Both are now aged by running time, which is saved with them every five minutes.
+The price is that time spent switched off does not count, so a train that runs half the day keeps its removals for two.

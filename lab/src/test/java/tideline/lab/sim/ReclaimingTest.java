@@ -128,6 +128,39 @@ class ReclaimingTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aWallClockThatIsPutRightBetweenTwoRunsAgesNothing() {
+        List<Machine> depots = addDepots(2);
+        depot = depots.getFirst();
+        train = fleet.addTrain("train-1", "depot-1");
+        depot.jumpWallClock(-ofDays(365).toMillis());
+        fleet.converge();
+        fleet.runFor(ofSeconds(1));
+        fleet.network().isolate(depots.getLast());
+        putThenDelete();
+        fleet.runFor(AFTER);
+        depot.kill();
+        depot.jumpWallClock(ofDays(365).toMillis());
+        depot.start();
+        fleet.runFor(AFTER.multipliedBy(3));
+
+        assertTrue(keepsRemoval(depot));
+        assertTrue(depot.status().reclaiming().heldBackBy().contains("depot-2"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void runningTimeAddsUpOverRunsThatAreEachShorterThanARemovalIsKept() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        putThenDelete();
+        for (int run = 0; run < 5; run++) {
+            fleet.runFor(AFTER.minusSeconds(2));
+            depot.kill();
+            depot.start();
+        }
+        assertFalse(keepsRemoval(depot));
+    }
+
+    @RepeatedTest(SEEDS)
     void aDepotWithNoPeerAndATrainWithNoDepotReclaimNothing() {
         depot = fleet.addDepot("depot-1");
         train = fleet.addTrain("train-1", "depot-1");
@@ -143,8 +176,13 @@ class ReclaimingTest extends Script {
 
     private void restartDepotAfter(Duration time) {
         fleet.runFor(AFTER);
+        // Time runs on for a paused process, and costs the simulator nothing.
+        writeEvery(ofDays(1));
+        fleet.machines().forEach(machine -> machine.loop().pause());
+        fleet.runFor(time);
+        fleet.machines().forEach(machine -> machine.loop().resume());
+        fleet.runFor(AFTER);
         depot.kill();
-        depot.jumpWallClock(time.toMillis());
         depot.start();
         fleet.runFor(AFTER.multipliedBy(3));
     }

@@ -17,10 +17,13 @@ import tideline.clock.MalformedException;
 /**
  * Maps that this replica has applied and not yet reclaimed, and how far each peer is known to hold them. Only whole
  * checkpoints are ever reclaimed, since a map that was once applied covers every value that its writes removed.
+ *
+ * <p>Times here are <em>running time</em>: how long the replica has been up, over all its runs. A wall clock that was
+ * put right between two runs would otherwise make a checkpoint of seconds ago look a year old.
  */
 final class Checkpoints {
     /** @param number rises with each, from 1 */
-    record Checkpoint(long number, long wallMillis, ClockMap map) {}
+    record Checkpoint(long number, long takenMillis, ClockMap map) {}
 
     /** @param heldThrough the number of the newest checkpoint that it holds */
     private record Depot(long heardMillis, long heldThrough) {}
@@ -29,24 +32,32 @@ final class Checkpoints {
     private final SortedMap<String, Depot> depots = new TreeMap<>();
     private long lastNumber;
     private long heldBySomePeer;
+    private long savedMillis;
 
     /** Starts afresh if the bytes are missing or damaged, which only puts reclaiming off. */
-    static Checkpoints parse(byte @Nullable [] bytes, long wallMillis) {
+    static Checkpoints parse(byte @Nullable [] bytes) {
         try {
-            return bytes == null ? new Checkpoints() : read(bytes, wallMillis);
+            return bytes == null ? new Checkpoints() : read(bytes);
         } catch (MalformedException _) {
             return new Checkpoints();
         }
     }
 
-    byte[] toBytes() {
+    /** The running time at which these were saved, from which a new run counts on. */
+    long savedMillis() {
+        return savedMillis;
+    }
+
+    byte[] toBytes(long runningMillis) {
+        savedMillis = runningMillis;
         ByteWriter out = new ByteWriter().varLong(lastNumber).varLong(heldBySomePeer);
         out.list(
                 pending,
-                (each, _) -> each.map().writeTo(out.varLong(each.number()).signedLong(each.wallMillis())));
+                (each, _) -> each.map().writeTo(out.varLong(each.number()).signedLong(each.takenMillis())));
         out.varLong(depots.size());
         depots.forEach((name, depot) ->
                 out.string(name).signedLong(depot.heardMillis()).varLong(depot.heldThrough()));
+        out.varLong(savedMillis);
         return out.fixedInt(Checksums.of(out.buffer(), 0, out.size())).toBytes();
     }
 
@@ -55,8 +66,8 @@ final class Checkpoints {
         return pending;
     }
 
-    void add(long wallMillis, ClockMap map) {
-        pending.add(new Checkpoint(++lastNumber, wallMillis, map));
+    void add(long runningMillis, ClockMap map) {
+        pending.add(new Checkpoint(++lastNumber, runningMillis, map));
     }
 
     boolean removeIf(Predicate<Checkpoint> goes) {
@@ -64,7 +75,7 @@ final class Checkpoints {
     }
 
     /** Returns whether a depot has been heard from for the first time. */
-    boolean noteHeld(String peer, boolean isDepot, Coverage held, long wallMillis) {
+    boolean noteHeld(String peer, boolean isDepot, Coverage held, long runningMillis) {
         Depot before = depots.get(peer);
         long through = !isDepot ? heldBySomePeer : before == null ? 0 : before.heldThrough();
         for (Checkpoint each : pending) {
@@ -72,13 +83,13 @@ final class Checkpoints {
         }
         heldBySomePeer = Math.max(heldBySomePeer, through);
         if (isDepot) {
-            depots.put(peer, new Depot(wallMillis, through));
+            depots.put(peer, new Depot(runningMillis, through));
         }
         return isDepot && before == null;
     }
 
-    void forgetDepotsSilentSince(long wallMillis) {
-        depots.values().removeIf(depot -> depot.heardMillis() < wallMillis);
+    void forgetDepotsSilentSince(long runningMillis) {
+        depots.values().removeIf(depot -> depot.heardMillis() < runningMillis);
     }
 
     boolean isHeldBySomePeer(Checkpoint checkpoint) {
@@ -95,8 +106,7 @@ final class Checkpoints {
                 .orElse(null);
     }
 
-    /** No time is taken to be later than now, or a wall clock that was once years ahead would stop reclaiming for years. */
-    private static Checkpoints read(byte[] bytes, long wallMillis) {
+    private static Checkpoints read(byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
         MalformedException.unless(
                 end > 0 && new ByteReader(bytes, end, Integer.BYTES).fixedInt() == Checksums.of(bytes, 0, end),
@@ -105,11 +115,11 @@ final class Checkpoints {
         Checkpoints read = new Checkpoints();
         read.lastNumber = in.varLong();
         read.heldBySomePeer = in.varLong();
-        read.pending.addAll(in.list(
-                _ -> new Checkpoint(in.varLong(), Math.min(wallMillis, in.signedLong()), ClockMap.readFrom(in))));
+        read.pending.addAll(in.list(_ -> new Checkpoint(in.varLong(), in.signedLong(), ClockMap.readFrom(in))));
         for (int left = in.count(1); left > 0; left--) {
-            read.depots.put(in.string(), new Depot(Math.min(wallMillis, in.signedLong()), in.varLong()));
+            read.depots.put(in.string(), new Depot(in.signedLong(), in.varLong()));
         }
+        read.savedMillis = in.varLong();
         return read;
     }
 }

@@ -26,9 +26,13 @@ public final class Reclaimer {
     /** Of those that are old enough but held back. The oldest stays, since it will be the first to be let go. */
     private static final int MOST_OVERDUE = 4;
 
+    /** The most running time that a crash can lose, which only puts reclaiming off by as much. */
+    private static final long SAVE_INTERVAL_MILLIS = 5 * 60_000;
+
     private final Context context;
     private final long afterMillis;
     private final Checkpoints checkpoints;
+    private final long runningOffsetMillis;
     private ClockMap reclaimedByDepot = ClockMap.EMPTY;
     private long nextCheckpointMillis;
     private boolean raising;
@@ -38,13 +42,14 @@ public final class Reclaimer {
     public Reclaimer(Context context) {
         this.context = context;
         afterMillis = context.settings().reclaimAfterMillis();
-        checkpoints = Checkpoints.parse(context.storage().disk().readAll(FILE), context.steadyWallMillis());
+        checkpoints = Checkpoints.parse(context.storage().disk().readAll(FILE));
+        runningOffsetMillis = checkpoints.savedMillis() - context.nowMillis();
         // A store that was rebuilt after damage may hold less than it did.
         Coverage applied = context.coverage(context.store().applied());
         checkpoints.removeIf(checkpoint -> !isOn() || !applied.covers(checkpoint.map()));
         List<Checkpoint> pending = checkpoints.pending();
         nextCheckpointMillis =
-                pending.isEmpty() ? Long.MIN_VALUE : pending.getLast().wallMillis() + intervalMillis();
+                pending.isEmpty() ? Long.MIN_VALUE : pending.getLast().takenMillis() + intervalMillis();
     }
 
     /** How often peers should be asked what they hold, while there is anything to reclaim. */
@@ -58,7 +63,7 @@ public final class Reclaimer {
 
     public void noteHeld(String peer, boolean isDepot, Coverage held) {
         if (isOn() && context.isDepot()) {
-            unsaved |= checkpoints.noteHeld(peer, isDepot, held, context.steadyWallMillis());
+            unsaved |= checkpoints.noteHeld(peer, isDepot, held, runningMillis());
         }
     }
 
@@ -71,10 +76,10 @@ public final class Reclaimer {
         if (!isOn()) {
             return;
         }
-        long wallMillis = context.steadyWallMillis();
-        if (wallMillis >= nextCheckpointMillis) {
-            nextCheckpointMillis = wallMillis + intervalMillis();
-            takeCheckpoint(wallMillis);
+        long runningMillis = runningMillis();
+        if (runningMillis >= nextCheckpointMillis) {
+            nextCheckpointMillis = runningMillis + intervalMillis();
+            takeCheckpoint(runningMillis);
         }
         if (mayMove && !raising) {
             due().reversed().stream()
@@ -82,6 +87,8 @@ public final class Reclaimer {
                     .findFirst()
                     .ifPresent(this::raiseTo);
         }
+        long unsavedMillis = runningMillis - checkpoints.savedMillis();
+        unsaved |= hasPending() && unsavedMillis >= Math.min(intervalMillis(), SAVE_INTERVAL_MILLIS);
         save();
     }
 
@@ -89,25 +96,29 @@ public final class Reclaimer {
         List<Checkpoint> due = due();
         long overdueMillis = due.isEmpty()
                 ? 0
-                : context.steadyWallMillis() - afterMillis - due.getFirst().wallMillis();
+                : runningMillis() - afterMillis - due.getFirst().takenMillis();
         return new Status.Reclaiming(
                 isOn() ? afterMillis / 1000 : null,
                 overdueMillis / 1000,
                 due.isEmpty() ? null : heldBackBy(due.getFirst()));
     }
 
+    private long runningMillis() {
+        return runningOffsetMillis + context.nowMillis();
+    }
+
     private boolean isOn() {
         return afterMillis > 0;
     }
 
-    private void takeCheckpoint(long wallMillis) {
+    private void takeCheckpoint(long runningMillis) {
         ClockMap applied = context.store().applied();
         Coverage reclaimed = context.coverage(context.store().reclaimed());
         unsaved |= checkpoints.removeIf(checkpoint -> reclaimed.covers(checkpoint.map()));
-        checkpoints.forgetDepotsSilentSince(wallMillis - DEPOT_MEMORY_MILLIS);
+        checkpoints.forgetDepotsSilentSince(runningMillis - DEPOT_MEMORY_MILLIS);
         if (!reclaimed.covers(applied)
                 && !(hasPending() && checkpoints.pending().getLast().map().equals(applied))) {
-            checkpoints.add(wallMillis, applied);
+            checkpoints.add(runningMillis, applied);
             unsaved = true;
         }
         List<Checkpoint> due = due();
@@ -117,9 +128,9 @@ public final class Reclaimer {
     }
 
     private List<Checkpoint> due() {
-        long wallMillis = context.steadyWallMillis();
+        long runningMillis = runningMillis();
         return checkpoints.pending().stream()
-                .filter(checkpoint -> wallMillis - checkpoint.wallMillis() >= afterMillis)
+                .filter(checkpoint -> runningMillis - checkpoint.takenMillis() >= afterMillis)
                 .toList();
     }
 
@@ -143,14 +154,14 @@ public final class Reclaimer {
             raising = false;
             if (raised) {
                 unsaved |= checkpoints.removeIf(each -> each.number() <= checkpoint.number());
-                context.report(new Event.Reclaimed(context.steadyWallMillis() - checkpoint.wallMillis()));
+                context.report(new Event.Reclaimed(runningMillis() - checkpoint.takenMillis()));
             }
         });
     }
 
     private void save() {
         if (unsaved && !saving) {
-            byte[] bytes = checkpoints.toBytes();
+            byte[] bytes = checkpoints.toBytes(runningMillis());
             unsaved = false;
             saving = true;
             Runnable save = () -> context.storage().disk().replace(FILE, bytes);
