@@ -151,6 +151,10 @@ public final class Replica {
         return shown.map();
     }
 
+    public ClockMaps maps() {
+        return sink.installation().maps();
+    }
+
     public Status status() {
         Extent extent = context.log().extent();
         long wallMillis = context.loop().wallMillis();
@@ -163,13 +167,13 @@ public final class Replica {
                 state(),
                 standing.currentAsOfMillis(),
                 links.isDepotCutOff(),
-                extent.newest().size(),
+                maps().newest().size(),
                 source.confirmations().unsentWrites(),
                 Math.max(0, Stamps.millis(counters.highestStampReceived) - wallMillis),
                 sink.committer().isDiskFull(),
                 context.settings().linkVersion(),
                 context.settings().minPeerVersion(),
-                counters.received(),
+                sink.installation().received(),
                 counters.sent(),
                 new Status.LogSize(
                         extent.end() - extent.start(),

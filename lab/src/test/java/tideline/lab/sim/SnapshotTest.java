@@ -45,10 +45,7 @@ class SnapshotTest extends Script {
     @RepeatedTest(SEEDS)
     void aSnapshotInTheStoreButNotYetInTheLogEndsNoWait() {
         returnTooLate();
-        Tag missed = depot.replica().readable().heads().stream()
-                .filter(head -> train.replica().readable().headTick(head.clock()) < head.tick())
-                .findFirst()
-                .orElseThrow();
+        Tag missed = missedByTrain();
         List<Long> installsWhenWoken = new ArrayList<>();
         Runnable wake = () -> installsWhenWoken.add(train.status().received().snapshots());
         train.replica().whenReadable(missed, wake);
@@ -62,6 +59,21 @@ class SnapshotTest extends Script {
         assertEquals(1, train.status().received().snapshots());
         finish();
         assertEquals(List.of(1L), installsWhenWoken);
+    }
+
+    @RepeatedTest(SEEDS)
+    void theMapsAndCountersHaveASnapshotAsSoonAsItCanBeRead() {
+        returnTooLate();
+        Tag missed = missedByTrain();
+        runUntilReceived(train, 1, Message.Chunk.class::isInstance);
+        assertEquals(0, train.status().received().snapshots());
+
+        fleet.runUntil(() -> train.process().store().applied().headTick(missed.clock()) >= missed.tick());
+
+        assertEquals(1, train.status().received().snapshots());
+        assertTrue(train.replica().maps().newest().headTick(missed.clock()) >= missed.tick());
+        finish();
+        assertEquals(1, train.status().received().snapshots());
     }
 
     /** A depot that takes a snapshot forces one on every other depot, and they on their trains. */
@@ -258,5 +270,12 @@ class SnapshotTest extends Script {
     private void strand(Machine train) {
         runUntilCaughtUp(train);
         fleet.network().isolate(train);
+    }
+
+    private Tag missedByTrain() {
+        return depot.replica().readable().heads().stream()
+                .filter(head -> train.replica().readable().headTick(head.clock()) < head.tick())
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -11,12 +11,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.server.http.Request;
 import tideline.server.net.ThreadedLoop;
+import tideline.sync.ClockMaps;
 import tideline.sync.Replica;
 import tideline.sync.State;
 import tideline.sync.Status;
@@ -69,9 +71,11 @@ public final class Node {
     }
 
     Status status() throws IOException {
-        var status = new CompletableFuture<Status>();
-        loop.execute(() -> status.complete(replica.status()));
-        return await(status);
+        return ask(replica::status);
+    }
+
+    ClockMaps maps() throws IOException {
+        return ask(replica::maps);
     }
 
     /** Waits for as long as it takes: under overload a write is late, never refused. */
@@ -115,6 +119,12 @@ public final class Node {
             met.complete(false);
         });
         return await(met);
+    }
+
+    private <T> T ask(Supplier<T> question) throws IOException {
+        var answer = new CompletableFuture<T>();
+        loop.execute(() -> answer.complete(question.get()));
+        return await(answer);
     }
 
     private <T> T await(CompletableFuture<T> answer) throws IOException {

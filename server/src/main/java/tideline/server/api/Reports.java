@@ -6,9 +6,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.log.Extent;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
+import tideline.sync.ClockMaps;
 import tideline.sync.Status;
 
 /** The calls in which a replica tells of itself. */
@@ -38,11 +38,11 @@ record Reports(Node node, Metrics metrics) {
         return Api.stamp(healthy, status.state());
     }
 
-    Response clocks() {
-        Extent extent = node.storage().log().extent();
+    Response clocks() throws IOException {
+        ClockMaps maps = node.maps();
         return JsonOutput.object(200, json -> {
-            writeMap("newest", extent.newest(), json);
-            writeMap("oldest", extent.oldest(), json);
+            writeMap("newest", maps.newest(), json);
+            writeMap("oldest", maps.oldest(), json);
             writeMap("reclaimed", node.storage().store().reclaimed(), json);
         });
     }

@@ -18,9 +18,14 @@ public final class Counters {
     public long bytesSent;
     public long highestStampReceived;
 
-    public Status.Received received() {
+    public Status.Received received(long moreSnapshots, long moreCompacted) {
         return new Status.Received(
-                deltasReceived, snapshotsInstalled, compactedInstalled, writesReceived, duplicates, bytesReceived);
+                deltasReceived,
+                snapshotsInstalled + moreSnapshots,
+                compactedInstalled + moreCompacted,
+                writesReceived,
+                duplicates,
+                bytesReceived);
     }
 
     public Status.Sent sent() {

@@ -1,7 +1,10 @@
 package tideline.sync.receive;
 
 import tideline.clock.ClockMap;
+import tideline.log.Extent;
+import tideline.sync.ClockMaps;
 import tideline.sync.Event;
+import tideline.sync.Status;
 import tideline.sync.local.Applier;
 import tideline.sync.local.Committer;
 import tideline.sync.local.Confirmations;
@@ -82,6 +85,21 @@ public final class Installation {
         return phase != Phase.IDLE && phase != Phase.DRAINING;
     }
 
+    /** The log's maps, with a snapshot that readers can see before the log has been raised to it. */
+    public ClockMaps maps() {
+        ClockMap installed = isReadableButUnfinished() ? staged.map() : ClockMap.EMPTY;
+        Extent extent = context.log().extent();
+        return new ClockMaps(
+                extent.newest().join(installed, context.lineage()),
+                extent.oldest().join(installed, context.lineage()));
+    }
+
+    /** The counters, with a snapshot that readers can see before its last step has counted it. */
+    public Status.Received received() {
+        boolean uncounted = isReadableButUnfinished();
+        return counters.received(uncounted && !staged.isCompacted() ? 1 : 0, uncounted && staged.isCompacted() ? 1 : 0);
+    }
+
     public void advance(Barrier barrier) {
         if (isMerging()) {
             shown.withhold();
@@ -137,6 +155,13 @@ public final class Installation {
     void stopWaitingForUpload() {
         uploadFirst = ClockMap.EMPTY;
         context.changed();
+    }
+
+    /** The store shows the merge at once, and the loop hears of it later. */
+    private boolean isReadableButUnfinished() {
+        return isMerging()
+                && !staged.isEmpty()
+                && context.coverage(context.store().applied()).covers(staged.map());
     }
 
     private boolean isDue() {
