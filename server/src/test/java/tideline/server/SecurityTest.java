@@ -166,6 +166,34 @@ class SecurityTest {
     }
 
     @Test
+    void requestsThatWereParkedWhenTheirTokenWasWithdrawnGetNothingAndSaveNothing() throws Exception {
+        Path tokens = Files.writeString(dir.resolve("tokens"), "admin the-thieves-secret\nadmin the-admins-secret\n");
+        try (var depot = new TestServer(
+                TestServer.config(dir, "depot-1", Role.DEPOT, new Security(null, false, tokens, false)))) {
+            String[] admin = {"Authorization", "Bearer the-admins-secret"};
+            String nextTag = depot.call("PUT", RECORD, "{}", admin).tag().replaceFirst("1$", "2");
+            String waiting = "?timeout=60s&wait_for=" + nextTag + " HTTP/1.1\r\n";
+            String line = "{\"op\":\"put\",\"collection\":\"c\",\"id\":\"planted\",\"body\":{}}";
+            try (var backup = park(depot, "GET /v1/backup" + waiting);
+                    var probe = park(depot, "HEAD " + RECORD + waiting);
+                    var batch = park(depot, "POST /v1/batch HTTP/1.1\r\nContent-Length: " + line.length() + "\r\n")) {
+                assertEquals(200, statusOf(depot, "GET", "the-thieves-secret"));
+                Files.writeString(tokens, "admin the-admins-secret\n");
+                eventually("the token is dropped", () -> statusOf(depot, "GET", "the-thieves-secret") == 401);
+
+                batch.getOutputStream().write(line.getBytes(US_ASCII));
+                depot.call("PUT", RECORD, "{}", admin).expect(200);
+
+                for (Socket parked : List.of(backup, probe, batch)) {
+                    assertEquals(
+                            "HTTP/1.1 401", new String(parked.getInputStream().readNBytes(12), US_ASCII));
+                }
+            }
+            depot.call("GET", "/v1/records/c/planted", "", admin).expect(404);
+        }
+    }
+
+    @Test
     void clientsCanBeServedByTlsAlone() throws Exception {
         var security = new Security(issue(fleet, "depot-1"), true, null, false);
         try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security));
@@ -205,6 +233,13 @@ class SecurityTest {
             assertEquals(403, backupStatus(open, "evil.example:7400", ""));
             assertEquals(200, backupStatus(guarded, "any.example", "Authorization: Bearer the-admins-secret\r\n"));
         }
+    }
+
+    private static Socket park(TestServer replica, String start) throws IOException {
+        var socket =
+                new Socket(replica.httpAddress().host(), replica.httpAddress().port());
+        socket.getOutputStream().write((start + "Authorization: Bearer the-thieves-secret\r\n\r\n").getBytes(US_ASCII));
+        return socket;
     }
 
     /** Over a bare socket, since the JDK's client sets the host itself. */

@@ -82,16 +82,17 @@ public final class Api implements Handler {
     public Response handle(Request request) throws IOException {
         Target target = request.target();
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
-        var call = new Call(request, target);
-        Tokens admittedBy = tokens.get();
+        var authorisation =
+                new Authorisation(tokens, latest -> latest.admit(request, route.access(), route.ticketIn(target)));
+        var call = new Call(request, target, authorisation);
         if (route.access() != PUBLIC) {
-            admittedBy.admit(request, route.access(), route.ticketIn(call));
+            authorisation.require();
             route.requireKnownParameters(call);
         }
         Response response = answer(route, call);
-        if (route.access() == READ) {
-            response = AuthorisedStream.wrap(
-                    response, tokens, admittedBy, latest -> latest.admit(request, READ, route.ticketIn(call)));
+        // A write has been saved by now, and a 401 would say that it had not.
+        if (route.isRead()) {
+            response = authorisation.guard(response);
         }
         metrics.countAnswer(response.status());
         return response.headers().contains(STATE_HEADER) ? response : stamp(response, node.state());

@@ -16,7 +16,7 @@ import tideline.server.http.Request;
 import tideline.server.http.Target;
 
 /** A request that has found its route, with its parameters. One that is given empty counts as left out. */
-record Call(Request request, Target target) {
+record Call(Request request, Target target, Authorisation authorisation) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
     private static final int DEFAULT_LIMIT = 100;
@@ -24,11 +24,7 @@ record Call(Request request, Target target) {
 
     @Nullable
     String parameter(String name) {
-        List<String> values = target.query().getOrDefault(name, List.of(""));
-        if (values.size() > 1) {
-            throw badRequest("The parameter " + quote(name) + " is given twice. Give it once.");
-        }
-        return values.getFirst().isEmpty() ? null : values.getFirst();
+        return target.parameter(name);
     }
 
     String text(String name) {

@@ -127,16 +127,18 @@ final class Reads {
         if (condition == null) {
             return node.state();
         }
-        if (condition.equals("current")) {
-            if (!node.awaitCurrent(timeout, call.request())) {
-                throw Problem.unavailable("This replica is not current yet. Wait longer, or read without wait_for.");
-            }
-            return State.CURRENT;
+        boolean awaitsCurrent = condition.equals("current");
+        boolean holds = awaitsCurrent
+                ? node.awaitCurrent(timeout, call.request())
+                : node.awaitReadable(Inputs.tag(condition), timeout, call.request());
+        call.authorisation().require();
+        if (!holds) {
+            throw Problem.unavailable(
+                    awaitsCurrent
+                            ? "This replica is not current yet. Wait longer, or read without wait_for."
+                            : "That write has not reached this replica yet. Wait longer, or ask its writer.");
         }
-        if (!node.awaitReadable(Inputs.tag(condition), timeout, call.request())) {
-            throw Problem.unavailable("That write has not reached this replica yet. Wait longer, or ask its writer.");
-        }
-        return node.state();
+        return awaitsCurrent ? State.CURRENT : node.state();
     }
 
     private interface Members {

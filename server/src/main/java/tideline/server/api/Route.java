@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.server.api.Tokens.Access;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
+import tideline.server.http.Target;
 
 /** One call of the API. In its path, {@code *} stands for any one segment. */
 record Route(String method, List<String> path, Access access, List<String> parameters, Action action) {
@@ -32,10 +33,15 @@ record Route(String method, List<String> path, Access access, List<String> param
         return true;
     }
 
+    /** Whether it leaves the data as it is. */
+    boolean isRead() {
+        return method.equals("GET") || access == Access.READ;
+    }
+
     /** A ticket opens only the calls that list it. */
     @Nullable
-    String ticketIn(Call call) {
-        return parameters.contains("ticket") ? call.parameter("ticket") : null;
+    String ticketIn(Target target) {
+        return parameters.contains("ticket") ? target.parameter("ticket") : null;
     }
 
     /** A misspelt {@code wait_for} or {@code merge} that was passed over in silence would give a wrong answer. */

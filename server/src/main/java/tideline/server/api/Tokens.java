@@ -69,6 +69,9 @@ public final class Tokens {
 
     /** @param ticket one that was given to a call which takes tickets */
     void admit(Request request, Access needed, @Nullable String ticket) {
+        if (needed == Access.PUBLIC) {
+            return;
+        }
         if (withoutSecret != null) {
             withoutSecret.admit(request);
         } else if (ticket == null || needed != Access.READ) {

@@ -40,7 +40,7 @@ final class Writes {
 
     Response one(Edit edit, Call call) throws IOException {
         Duration peerTimeout = peerTimeout(call);
-        Tag tag = save(List.of(edit)).getFirst();
+        Tag tag = save(List.of(edit), call).getFirst();
         return JsonOutput.object(
                 statusAfterWaiting(tag, peerTimeout, call), json -> json.writeStringField("tag", lineage.format(tag)));
     }
@@ -52,7 +52,7 @@ final class Writes {
             throw Problem.badRequest("A batch takes its conditions in its lines, as 'if_match' or 'if_none_match'.");
         }
         List<Tag> tags =
-                save(BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge));
+                save(BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge), call);
         int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
         // These wait for however long the client takes to read them, outside any budget, so they are packed.
         long clock = tags.isEmpty() ? 0 : tags.getFirst().clock();
@@ -71,7 +71,8 @@ final class Writes {
         return BodyParser.onlyObject(new JsonInput(body), BodyParser::fields);
     }
 
-    private List<Tag> save(List<Edit> edits) throws IOException {
+    private List<Tag> save(List<Edit> edits, Call call) throws IOException {
+        call.authorisation().require();
         if (edits.isEmpty()) {
             return List.of();
         }

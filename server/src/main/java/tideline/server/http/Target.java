@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request's path segments and query parameters, decoded. Lenient decoders turn bad bytes into U+FFFD, which would
@@ -26,6 +27,15 @@ public record Target(List<String> path, Map<String, List<String>> query) {
             path.add(decode(segment));
         }
         return new Target(path, mark < 0 ? Map.of() : parseQuery(uri.substring(mark + 1)));
+    }
+
+    /** For a parameter that may be given once. Null if it is left out or empty. */
+    public @Nullable String parameter(String name) {
+        List<String> values = query.getOrDefault(name, List.of(""));
+        if (values.size() > 1) {
+            throw Problem.badRequest("The parameter " + Problem.quote(name) + " is given twice. Give it once.");
+        }
+        return values.getFirst().isEmpty() ? null : values.getFirst();
     }
 
     private static Map<String, List<String>> parseQuery(String text) {
