@@ -11,6 +11,7 @@
 
   <!-- One module to a layer, lowest first. -->
   <modules>
+    <module>budget</module>
     <module>clock</module>
     <module>record</module>
     <module>log</module>

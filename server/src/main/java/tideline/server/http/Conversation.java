@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.budget.Limit;
+import tideline.budget.LimitExceededException;
 
 /** The requests of one connection, answered in order on one virtual thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
@@ -148,8 +150,9 @@ final class Conversation implements Runnable {
 
     private static Problem unreadable(Throwable cause) {
         return switch (cause) {
-            case TooLongHttpLineException _ -> new Problem(414, "The request line is over 16 KiB. Shorten it.");
-            case TooLongHttpHeaderException _ -> new Problem(431, "The headers are over 16 KiB. Send fewer.");
+            case TooLongHttpLineException _ -> Problem.over(Limit.REQUEST_LINE_BYTES);
+            case TooLongHttpHeaderException _ -> Problem.over(Limit.HEADER_BYTES);
+            case LimitExceededException exceeded -> Problem.over(exceeded.limit());
             default -> Problem.badRequest("This is not a well-formed HTTP/1.1 request.");
         };
     }

@@ -2,6 +2,7 @@ package tideline.server.http;
 
 import java.util.HashMap;
 import java.util.Map;
+import tideline.budget.Limit;
 
 /** Why a request was not served, in words that tell the client what to do about it. */
 public final class Problem extends RuntimeException {
@@ -33,6 +34,12 @@ public final class Problem extends RuntimeException {
 
     public static Problem unavailable(String detail) {
         return new Problem(503, detail, Map.of("Retry-After", "1"));
+    }
+
+    public static Problem over(Limit limit) {
+        return limit.status() == 503
+                ? unavailable(limit.explanation())
+                : new Problem(limit.status(), limit.explanation());
     }
 
     /** Some of the client's own input, cut short enough to be shown in a detail. */

@@ -1,6 +1,5 @@
 package tideline.server.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -9,17 +8,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -42,9 +38,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     record End() implements Part {}
 
-    private static final int MAX_LINE_BYTES = 16 * 1024;
-    private static final int MAX_CHUNK_BYTES = Spool.PIECE_BYTES;
-    private static final int MAX_QUEUED_PARTS = 4;
+    private static final int MAX_QUEUED_PARTS = 2;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(3);
     private static final Duration HALF_OPEN = Duration.ofSeconds(2);
@@ -53,6 +47,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     private final Channel channel;
     private final Permits permits;
+    private final RequestDecoder decoder;
     private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
 
     /** At most two messages are unsent. Netty's own writability will not do, as it flickers while one is handed over. */
@@ -60,17 +55,17 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     private ChannelFuture sent;
     private volatile long deadlineNanos;
-    private volatile boolean midRequest;
     private volatile boolean inputEnded;
     private volatile long inputEndedAtNanos;
 
     Wire(Channel channel, Permits permits) {
         this.channel = channel;
         this.permits = permits;
+        this.decoder = new RequestDecoder(channel, () -> parts.size() < MAX_QUEUED_PARTS);
         this.sent = channel.newSucceededFuture();
         this.sentBefore = sent;
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, MAX_CHUNK_BYTES));
-        channel.pipeline().addLast(new Decoder(), new HttpResponseEncoder(), this);
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, Spool.PIECE_BYTES));
+        channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
         var alarm = channel.eventLoop()
                 .scheduleWithFixedDelay(this::wakeIfOverdue, ALARM_MILLIS, ALARM_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> alarm.cancel(false));
@@ -87,8 +82,8 @@ final class Wire extends ChannelInboundHandlerAdapter {
             }
             if (part.equals(END)) {
                 parts.add(END);
-            } else if (parts.isEmpty() && !channel.config().isAutoRead()) {
-                channel.eventLoop().execute(this::readIfThereIsRoom);
+            } else if (parts.isEmpty()) {
+                decoder.resumeIfPaused();
             }
             return part.orElse(null);
         } catch (InterruptedException _) {
@@ -105,7 +100,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     /** Whether some of a request has come, but not all. */
     boolean isMidRequest() {
-        return midRequest;
+        return decoder.isMidRequest();
     }
 
     /** A client that has closed looks like one that has only finished sending, so both get a moment more. */
@@ -141,20 +136,10 @@ final class Wire extends ChannelInboundHandlerAdapter {
         } else if (message instanceof HttpRequest request) {
             parts.add(Optional.of(new Head(request)));
         } else if (message instanceof HttpContent content) {
-            midRequest = !(content instanceof LastHttpContent);
             parts.add(Optional.of(
                     new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent)));
         }
         ReferenceCountUtil.release(message);
-        if (parts.size() >= MAX_QUEUED_PARTS) {
-            channel.config().setAutoRead(false);
-            // The taker may have emptied the queue before it could see that reading had stopped.
-            readIfThereIsRoom();
-        }
-    }
-
-    private void readIfThereIsRoom() {
-        channel.config().setAutoRead(parts.size() < MAX_QUEUED_PARTS);
     }
 
     @Override
@@ -174,20 +159,5 @@ final class Wire extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         context.close();
-    }
-
-    private final class Decoder extends HttpRequestDecoder {
-        Decoder() {
-            super(new HttpDecoderConfig()
-                    .setMaxInitialLineLength(MAX_LINE_BYTES)
-                    .setMaxHeaderSize(MAX_LINE_BYTES)
-                    .setMaxChunkSize(MAX_CHUNK_BYTES));
-        }
-
-        @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) throws Exception {
-            midRequest = true;
-            super.decode(context, bytes, out);
-        }
     }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.budget.Limit;
 import tideline.server.TestServer;
 import tideline.server.net.Sockets;
 
@@ -86,6 +87,24 @@ class HttpServiceTest implements Handler {
     void pipelinedRequestsAreAnsweredInOrderEvenPastARefusedBody() throws Exception {
         String answers = finish(send(put("first", 3, 3) + put("huge", 2 << 20, 2 << 20) + put("last", 0, 0)));
         assertTrue(answers.matches("(?s).*<first 3>HTTP/1.1 413.*<last 0>"), answers);
+    }
+
+    @Test
+    void headersAreLimitedInNumberAndSoAreTrailers() throws Exception {
+        String allowed = "a:\r\n".repeat(Limit.HEADERS.max());
+        assertTrue(finish(send("GET /a HTTP/1.1\r\n" + allowed + "\r\n")).endsWith("<a 0>"));
+        assertTrue(finish(send("GET /a HTTP/1.1\r\nb:\r\n" + allowed + "\r\n")).startsWith("HTTP/1.1 431"));
+        String chunked = "PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
+        assertTrue(finish(send(chunked + allowed + "b:\r\n\r\n")).startsWith("HTTP/1.1 400"));
+    }
+
+    @Test
+    void thousandsOfTinyRequestsAndChunksAreAllServed() throws Exception {
+        String chunked =
+                "PUT /b HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + "1\r\nx\r\n".repeat(5000) + "0\r\n\r\n";
+        String answers = finish(send("GET /a HTTP/1.1\r\n\r\n".repeat(1000) + chunked));
+        assertEquals(1001, answers.split("<a 0>", -1).length);
+        assertTrue(answers.endsWith("<b 5000>"));
     }
 
     @Test

@@ -1,0 +1,29 @@
+package tideline.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import org.junit.jupiter.api.Test;
+
+class RequestDecoderTest {
+    @Test
+    void whatThereIsNoRoomForStaysUndecodedUntilThereIs() {
+        var channel = new EmbeddedChannel();
+        var decoder =
+                new RequestDecoder(channel, () -> channel.inboundMessages().size() < 2);
+        channel.pipeline().addLast(decoder);
+
+        channel.writeInbound(Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n".repeat(1000), US_ASCII));
+        assertFalse(channel.config().isAutoRead());
+
+        for (int request = 0; request < 1000; request++) {
+            assertEquals(2, channel.inboundMessages().size(), "a head and its end");
+            channel.releaseInbound();
+            decoder.resumeIfPaused();
+            channel.runPendingTasks();
+        }
+    }
+}
