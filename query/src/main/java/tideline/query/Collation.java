@@ -34,7 +34,7 @@ public final class Collation {
     private Collation() {}
 
     /** Half of a surrogate pair, which JSON can escape, is encoded as any other character of its number would be. */
-    static void writeString(String text, ByteWriter out) {
+    public static void writeString(String text, ByteWriter out) {
         out.oneByte(STRING);
         for (int at = 0; at < text.length(); ) {
             int point = text.codePointAt(at);

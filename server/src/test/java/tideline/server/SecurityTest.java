@@ -142,6 +142,13 @@ class SecurityTest {
             assertEquals(404, statusOf(depot, "GET", "the-readers-secret"));
             assertEquals(200, statusOf(depot, "PUT", "the-writers-secret"));
             assertEquals(200, statusOf(depot, "DELETE", "the-admins-secret"));
+            for (String method : List.of("PUT", "DELETE")) {
+                String fields = method.equals("PUT") ? "{\"fields\":[\"a\"]}" : "";
+                depot.call(method, "/v1/indexes/c/i", fields, "Authorization", "Bearer the-writers-secret")
+                        .expect(403);
+                depot.call(method, "/v1/indexes/c/i", fields, "Authorization", "Bearer the-admins-secret")
+                        .expect(200);
+            }
 
             Files.writeString(tokens, "admin the-admins-secret\n");
             eventually("the token is dropped", () -> statusOf(depot, "PUT", "the-writers-secret") == 401);

@@ -21,18 +21,21 @@ import tideline.client.Edit;
 import tideline.client.Json;
 import tideline.client.Tag;
 import tideline.client.Tideline;
+import tideline.client.TidelineException;
 
 @Command(
         name = "import",
         description = {
             "Loads an export, or batch lines, from NDJSON of any length.",
             "They become new writes of this replica's, saved a few thousand at a time.",
-            "A record over 1 MiB becomes a put and patches."
+            "A record over 1 MiB becomes a put and patches.",
+            "An export's indexes are defined again, which takes an admin token, or else skipped."
         })
 public final class ImportCommand extends DataCommand {
     private static final int USUAL_BATCH_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 16 << 20;
     private static final int BATCH_LINES = 5000;
+    private static final String INDEXES = "tideline-indexes";
 
     /** A batch line, or an export's, which has no operation and may have conflicts. */
     private record Line(
@@ -93,6 +96,11 @@ public final class ImportCommand extends DataCommand {
         if (line == null || line.collection() == null || line.id() == null) {
             throw new IllegalArgumentException("line " + linesRead + " needs a \"collection\" and an \"id\"");
         }
+        if (line.collection().equals(INDEXES)) {
+            save(replica, linesRead - 1);
+            defineIndex(line.id(), line.body(), replica);
+            return;
+        }
         if (line.conflicts() != null && !line.conflicts().isEmpty()) {
             withConflicts++;
         }
@@ -120,6 +128,23 @@ public final class ImportCommand extends DataCommand {
         }
         if (batch.size() >= BATCH_LINES) {
             save(replica, linesRead);
+        }
+    }
+
+    /** An index is only a way to the records, so an import that may not define one goes on without it. */
+    private void defineIndex(String id, @Nullable Json body, Tideline replica) {
+        record Definition(@Nullable List<String> fields) {}
+        String[] names = id.split("/", 2);
+        try {
+            if (names.length < 2
+                    || body == null
+                    || !(Json.read(body.toString(), Definition.class).fields() instanceof List<String> fields)) {
+                throw new IllegalArgumentException("it is not a definition");
+            }
+            replica.records(names[0], Json.class).putIndex(names[1], fields);
+            writes++;
+        } catch (TidelineException.Refused | IllegalArgumentException e) {
+            System.err.printf("tideline: skipped the index '%s' on line %d: %s%n", id, linesRead, e.getMessage());
         }
     }
 

@@ -1,5 +1,7 @@
 package tideline.lab.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,6 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +93,43 @@ class DiskFaultsIT {
             disk.free();
             train.api().get(WHEN_CURRENT).json();
             notes.assertAllOn(train.api());
+        }
+    }
+
+    /** Each index would list each of these records under 256 combinations of its arrays' elements. */
+    @Test
+    void indexesThatWouldFillTheDiskGiveWayToWrites() throws Exception {
+        try (var disk = Mount.tmpfs(dir.resolve("disk"), "200m");
+                var depot = replica("depot", Role.DEPOT, disk.path())) {
+            depot.start();
+            List<String> fields = new ArrayList<>(List.of("a", "b", "c", "d", "e", "f", "g", "h"));
+            for (int index = 0; index < 16; index++) {
+                Collections.rotate(fields, 1);
+                String definition = fields.stream().collect(joining("\",\"", "{\"fields\":[\"", "\"]}"));
+                depot.api()
+                        .send("PUT", "/v1/indexes/c/i" + index, definition.getBytes(UTF_8))
+                        .json();
+            }
+            String batch = IntStream.range(0, 3_000)
+                    .mapToObj(id -> fields.stream()
+                            .map(field -> "\"%s\":[1,\"%s\"]".formatted(field, UUID.randomUUID()))
+                            .collect(joining(
+                                    ",",
+                                    "{\"op\":\"put\",\"collection\":\"c\",\"id\":\"" + id + "\",\"body\":{",
+                                    "}}\n")))
+                    .collect(joining());
+            depot.api().send("POST", "/v1/batch", batch.getBytes(UTF_8)).json();
+
+            byte[] query = "{\"collection\":\"c\",\"selector\":{\"a\":1},\"count\":true}".getBytes(UTF_8);
+            var count = new FutureTask<>(
+                    () -> depot.api().send("POST", "/v1/query", query).json());
+            Thread.startVirtualThread(count);
+            do {
+                assertTrue(disk.path().toFile().getUsableSpace() > 16 << 20, "the indexes have filled the disk");
+                notes.write(depot.api(), 1, 100);
+                Thread.sleep(20);
+            } while (!count.isDone());
+            assertEquals(3_000, count.get().get("count").asInt());
         }
     }
 

@@ -70,7 +70,7 @@ class CommandLineIT {
         client.write(IntStream.range(0, 2_100)
                 .mapToObj(i -> Edit.put("faults", "f" + i, new Fault(i % 2, i)))
                 .toList());
-        assertEquals(0, exitCode(GuardedDepot.WRITE_TOKEN, "index", "put", "faults", "by-line", "line", "severity"));
+        assertEquals(0, exitCode(GuardedDepot.ADMIN_TOKEN, "index", "put", "faults", "by-line", "line", "severity"));
         assertEquals(List.of("line", "severity"), client.indexes().getFirst().fields());
 
         Query worst = Query.where(Map.of("line", 1)).descending("severity");
@@ -86,7 +86,7 @@ class CommandLineIT {
             faults.put("worse", new Fault(1, 9_999));
             assertEquals("worse", each.next().getFirst().id());
         }
-        faults.deleteIndex("by-line");
+        assertEquals(0, exitCode(GuardedDepot.ADMIN_TOKEN, "index", "delete", "faults", "by-line"));
         assertEquals(List.of(), client.indexes());
     }
 
@@ -181,6 +181,20 @@ class CommandLineIT {
         assertEquals(0, imported.exitCode(), imported.err());
         assertTrue(before.equals(grown.get("G").orElseThrow().body()), "the record differs");
         grown.delete("G");
+    }
+
+    @Test
+    void anImportSkipsAnIndexThatItMayNotDefineAndGoesOn() throws Exception {
+        Path file = Files.writeString(folder.resolve("indexed.ndjson"), """
+                {"collection":"tideline-indexes","id":"imported/by-line","body":{"fields":["line"]}}
+                {"collection":"imported","id":"1","body":{"line":7}}
+                """);
+
+        Outcome imported = tideline("import", file.toString());
+
+        assertEquals(0, imported.exitCode(), imported.err());
+        assertTrue(imported.err().contains("skipped the index 'imported/by-line'"), imported.err());
+        assertTrue(client.records("imported", Json.class).get("1").isPresent());
     }
 
     @Test

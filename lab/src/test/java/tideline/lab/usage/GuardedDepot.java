@@ -15,12 +15,15 @@ import tideline.server.certs.Authority;
 record GuardedDepot(Process process, String url, Path authority) implements AutoCloseable {
     static final String READ_TOKEN = "read-0123456789abcdef";
     static final String WRITE_TOKEN = "write-0123456789abcdef";
+    static final String ADMIN_TOKEN = "admin-0123456789abcdef";
 
     /** @param scheme {@code http} or {@code https} */
     static GuardedDepot start(Path folder, String scheme) throws Exception {
         Path certificates = Authority.create(folder.resolve("certs"), "test")
                 .issue("depot-1", List.of("127.0.0.1"), Duration.ofDays(1));
-        Files.write(folder.resolve("tokens"), List.of("read " + READ_TOKEN, "write " + WRITE_TOKEN));
+        Files.write(
+                folder.resolve("tokens"),
+                List.of("read " + READ_TOKEN, "write " + WRITE_TOKEN, "admin " + ADMIN_TOKEN));
         Files.writeString(folder.resolve("tideline.conf"), """
                 name = depot-1
                 role = depot

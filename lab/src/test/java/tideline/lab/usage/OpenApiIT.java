@@ -124,7 +124,10 @@ class OpenApiIT {
                     call(403, operation, url, Map.of("Authorization", "Bearer " + GuardedDepot.READ_TOKEN));
                 }
                 if (operation.description().path("responses").has("202")) {
-                    var writer = Map.of("Authorization", "Bearer " + GuardedDepot.WRITE_TOKEN);
+                    boolean needsAdmin =
+                            operation.description().path("summary").asText().endsWith("Needs admin access");
+                    String token = needsAdmin ? GuardedDepot.ADMIN_TOKEN : GuardedDepot.WRITE_TOKEN;
+                    var writer = Map.of("Authorization", "Bearer " + token);
                     call(202, operation, url + "?wait_for=peer&timeout=1ms", writer);
                 }
             }

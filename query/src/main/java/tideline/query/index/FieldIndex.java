@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import tideline.query.Document;
 import tideline.query.FieldPath;
+import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Replaced;
@@ -27,10 +28,12 @@ record FieldIndex(IndexDefinition definition, long id, Set<String> fieldsRead) i
         return definition.collection();
     }
 
-    /** Most writes are patches of other fields, such as readings, and it pays not to read their records. */
+    /** It pays not to read the record for a patch of other fields, unless that could hide the record's last value. */
     @Override
     public Effect effectOf(Batch batch, int row) {
-        if (batch.shape(row).op() != Op.PATCH || touches(batch.shape(row).names())) {
+        if (batch.shape(row).op() != Op.PATCH
+                || batch.shape(row).merge() == Merge.LATEST
+                || touches(batch.shape(row).names())) {
             return Effect.CHANGES;
         }
         for (Replaced replaced : batch.replaced(row)) {

@@ -3,11 +3,14 @@ package tideline.query.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
 import tideline.query.BadQueryException;
+import tideline.query.Collation;
 import tideline.query.FieldPath;
 import tideline.query.InputNode;
 import tideline.query.Query;
@@ -17,6 +20,9 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
+import tideline.record.merge.RecordState;
+import tideline.store.RecordCursor;
+import tideline.store.View;
 
 /**
  * An index that a client has asked for. It is saved as an ordinary record in a reserved collection, so it reaches the
@@ -24,6 +30,7 @@ import tideline.record.Op;
  */
 public record IndexDefinition(String collection, String name, List<FieldPath> fields) {
     public static final String COLLECTION = "tideline-indexes";
+    public static final int MAX_COUNT = 16;
 
     private static final String FIELDS = "fields";
     private static final int MAX_FIELDS = 8;
@@ -52,8 +59,23 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
         return new Edit(Op.PUT, Merge.LATEST, key, List.of(Field.of(FIELDS, text)), List.of());
     }
 
-    /** Null if the record is no definition, as one that a client wrote there by hand need not be. */
-    static @Nullable IndexDefinition from(Merged record) {
+    /** The first {@link #MAX_COUNT} by name. Admins who are cut off from each other can define more between them. */
+    static List<IndexDefinition> readAll(View view) {
+        List<IndexDefinition> found = new ArrayList<>();
+        try (RecordCursor records = view.scan(COLLECTION, "", "")) {
+            while (found.size() < MAX_COUNT && records.next()) {
+                if (records.stored() instanceof RecordState small
+                        && small.visible(records.key()) instanceof Merged record
+                        && from(record) instanceof IndexDefinition definition) {
+                    found.add(definition);
+                }
+            }
+        }
+        return List.copyOf(found);
+    }
+
+    /** Null if the record is no definition. The previous release lets any client write anything there. */
+    private static @Nullable IndexDefinition from(Merged record) {
         String[] names = record.key().id().split("/", -1);
         Field field = record.body().size() == 1 ? record.body().getFirst() : null;
         if (names.length != 2 || field == null || !field.name().equals(FIELDS)) {
@@ -80,9 +102,9 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
 
     /** Names its entries on disk. A change of fields makes it another index. */
     long id() {
-        String text = collection + "/" + name
-                + fields.stream().map(path -> "\n" + path).collect(joining());
-        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits();
+        ByteWriter out = new ByteWriter().string(collection).string(name);
+        fields.forEach(path -> out.list(path.names(), (part, _) -> Collation.writeString(part, out)));
+        return UUID.nameUUIDFromBytes(out.toBytes()).getMostSignificantBits();
     }
 
     private static List<FieldPath> paths(InputNode list) {

@@ -139,7 +139,14 @@ final class IndexFiles implements AutoCloseable {
         return new IndexCursor(db.newIterator());
     }
 
+    static boolean hasRoom(Path folder) {
+        return folder.toAbsolutePath().resolveSibling(".").toFile().getUsableSpace() >= LEAST_FREE_BYTES;
+    }
+
     void write(WriteBatch batch) {
+        if (!hasRoom(Path.of(db.getName()))) {
+            throw new IndexFailure(new IOException("the disk is nearly full"));
+        }
         attempt(() -> db.write(unlogged, batch));
     }
 

@@ -2,7 +2,6 @@ package tideline.query.index;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,8 +14,6 @@ import org.slf4j.LoggerFactory;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.query.index.Checkpoint.Build;
-import tideline.record.Merged;
-import tideline.store.RecordCursor;
 import tideline.store.Store;
 import tideline.store.View;
 
@@ -27,10 +24,7 @@ import tideline.store.View;
  * applies the last few changes itself. The index and the view then show the same instant, and nothing need be merged.
  */
 public final class Indexes implements AutoCloseable {
-    public static final int MAX_DEFINITIONS = 64;
-
     private static final Logger LOG = LoggerFactory.getLogger(Indexes.class);
-    private static final int MAX_DEFINITION_KEYS_READ = 10_000;
     private static final long LOCK_PATIENCE_MILLIS = 2_000;
 
     /** A read does not itself catch up on more writes than this. */
@@ -75,7 +69,8 @@ public final class Indexes implements AutoCloseable {
     /** Reads the definitions again, and opens, changes or deletes the files to suit. */
     public void refresh() {
         locked(view -> {
-            defined = readDefinitions(view);
+            defined =
+                    IndexDefinition.readAll(view).stream().map(FieldIndex::new).toList();
             if (failed) {
                 return discardIfUnused();
             }
@@ -119,7 +114,7 @@ public final class Indexes implements AutoCloseable {
     }
 
     boolean hasRoom() {
-        return folder.toAbsolutePath().resolveSibling(".").toFile().getUsableSpace() >= IndexFiles.LEAST_FREE_BYTES;
+        return IndexFiles.hasRoom(folder);
     }
 
     void wantConflicts() {
@@ -244,20 +239,5 @@ public final class Indexes implements AutoCloseable {
         IndexFiles.delete(folder);
         failed = false;
         return true;
-    }
-
-    private static List<FieldIndex> readDefinitions(View view) {
-        List<FieldIndex> found = new ArrayList<>();
-        try (RecordCursor records = view.scan(IndexDefinition.COLLECTION, "", "")) {
-            for (int keys = 0;
-                    keys < MAX_DEFINITION_KEYS_READ && found.size() < MAX_DEFINITIONS && records.next();
-                    keys++) {
-                if (records.record() instanceof Merged record
-                        && IndexDefinition.from(record) instanceof IndexDefinition definition) {
-                    found.add(new FieldIndex(definition));
-                }
-            }
-        }
-        return List.copyOf(found);
     }
 }

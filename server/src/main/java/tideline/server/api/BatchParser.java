@@ -164,7 +164,7 @@ final class BatchParser {
             return new Edit(
                     op,
                     merge,
-                    Inputs.key(collection, id),
+                    Inputs.writable(Inputs.key(collection, id)),
                     BodyParser.forOp(op, fields),
                     resolves,
                     Inputs.precondition(ifMatch, ifNoneMatch));

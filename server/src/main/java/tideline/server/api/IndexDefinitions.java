@@ -23,8 +23,8 @@ record IndexDefinitions(QueryEngine engine, Writes writes) {
         long others = engine.refreshIndexes().stream()
                 .filter(index -> !index.definition().key().equals(key))
                 .count();
-        if (others >= Indexes.MAX_DEFINITIONS) {
-            throw Problem.badRequest("A fleet may have " + Indexes.MAX_DEFINITIONS + " indexes. Delete one first.");
+        if (others >= IndexDefinition.MAX_COUNT) {
+            throw Problem.badRequest("A fleet may have " + IndexDefinition.MAX_COUNT + " indexes. Delete one first.");
         }
         return save(edit, call);
     }

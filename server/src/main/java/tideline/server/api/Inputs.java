@@ -9,6 +9,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.query.index.IndexDefinition;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -17,6 +18,14 @@ import tideline.record.Precondition;
 /** Turns a client's words into checked values, or into a 400 that says what would have been right. */
 final class Inputs {
     private Inputs() {}
+
+    static Key writable(Key key) {
+        if (key.collection().equals(IndexDefinition.COLLECTION)) {
+            throw badRequest(
+                    "The collection '" + key.collection() + "' is reserved. Define and drop indexes at /v1/indexes.");
+        }
+        return key;
+    }
 
     static Key key(String collection, String id) {
         requireUnicode(id);

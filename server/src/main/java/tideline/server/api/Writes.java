@@ -30,7 +30,7 @@ final class Writes {
     }
 
     Response one(Op op, Call call) throws IOException {
-        Key key = call.key();
+        Key key = Inputs.writable(call.key());
         Merge merge = Inputs.merge(call.parameter("merge"));
         List<Tag> resolves = call.resolves();
         Precondition precondition = call.precondition();

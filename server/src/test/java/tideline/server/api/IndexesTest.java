@@ -109,6 +109,68 @@ class IndexesTest {
         }
     }
 
+    @Test
+    void fieldsWhoseNamesJoinToTheSameTextMakeAnotherIndex() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            depot.put("/v1/records/c/1", "{\"line\":1,\"status\":2}").expect(200);
+            define(depot, "[\"line\\nstatus\"]");
+            define(depot, "[\"line\",\"status\"]");
+            assertEquals(List.of("1"), idsByIndex(depot, "\"selector\":{\"line\":1}"));
+        }
+    }
+
+    @Test
+    void aRecordWhoseLastValueIsHiddenByAPatchOfOtherFieldsLeavesTheIndex() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            define(depot, "[\"line\"]");
+            depot.put("/v1/records/c/1", "{\"x\":1}").expect(200);
+            depot.put("/v1/records/c/2", "{\"line\":1}").expect(200);
+            Thread.sleep(2); // Only the wall clock can rank two writes that know nothing of each other.
+            String hiding = writeAlone("train-1", "{\"x\":null,\"y\":1}", false);
+            Thread.sleep(2);
+            String blanking = writeAlone("train-2", "{\"y\":2}", true);
+
+            deliver("train-2", blanking, depot);
+            assertEquals(List.of("1", "2"), idsByIndex(depot, "\"sort\":[\"line\"]"));
+            deliver("train-1", hiding, depot);
+            assertEquals(List.of("2"), idsByIndex(depot, "\"sort\":[\"line\"]"));
+        }
+    }
+
+    @Test
+    void theCollectionOfDefinitionsTakesNoOtherWrites() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            depot.call("PATCH", "/v1/records/tideline-indexes/junk", "{\"a\":1}")
+                    .expect(400);
+            depot.call("POST", "/v1/batch", "{\"op\":\"delete\",\"collection\":\"tideline-indexes\",\"id\":\"c/i\"}")
+                    .expect(400);
+        }
+    }
+
+    private String writeAlone(String train, String reading, boolean thenDelete) throws Exception {
+        try (var alone = TestServer.train(dir, train)) {
+            String tag =
+                    alone.call("PATCH", "/v1/records/c/1?merge=latest", reading).tag();
+            return thenDelete ? alone.call("DELETE", "/v1/records/c/1", "").tag() : tag;
+        }
+    }
+
+    private void deliver(String train, String tag, TestServer depot) throws Exception {
+        try (var _ = TestServer.train(dir, train, depot.listenAddress())) {
+            depot.get("/v1/status?timeout=60s&wait_for=" + tag).expect(200);
+        }
+    }
+
+    private static void define(TestServer server, String fields) throws Exception {
+        server.put("/v1/indexes/c/i", "{\"fields\":" + fields + "}").expect(200);
+        eventually("it is built", () -> server.get("/v1/indexes").text().contains("ready"));
+    }
+
+    private static List<String> idsByIndex(TestServer server, String members) throws Exception {
+        JsonNode page = post(server, TestServer.JSON.readTree("{\"collection\":\"c\"," + members + "}"));
+        return page.get("records").findValuesAsText("id");
+    }
+
     private void compareAlone(String name) throws Exception {
         try (var alone = TestServer.train(dir, name)) {
             compare(alone);
