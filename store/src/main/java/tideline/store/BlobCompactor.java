@@ -21,6 +21,7 @@ import tideline.store.rocks.Staging;
 import tideline.store.rocks.StoredRow;
 import tideline.store.run.Joined;
 import tideline.store.run.Keys;
+import tideline.store.work.BackgroundTask;
 
 /**
  * Does for blobs what RocksDB's compaction does for rows. Flushes and installs only ever add blobs, so this goes round
@@ -64,10 +65,6 @@ final class BlobCompactor implements AutoCloseable {
         }
     }
 
-    void requireHealthy() {
-        task.requireHealthy();
-    }
-
     @Override
     public void close() {
         task.close();
@@ -76,8 +73,11 @@ final class BlobCompactor implements AutoCloseable {
     /**
      * Rewrites a large record without the removals that some writes made, if they are a fair share of it. Never during
      * a round, which could otherwise put back a value that it had read before the removal came.
+     *
+     * @return how many bytes of blobs it did away with
      */
-    synchronized void reclaim(byte[] key, Horizon removers, Lineage lineage) {
+    synchronized long reclaim(byte[] key, Horizon removers, Lineage lineage) {
+        long installsBefore = tiers.installs();
         Contents.Disk before = tiers.retain().disk();
         try (Staging staging = tiers.stage()) {
             StoredRow read = before.rows().row(key);
@@ -86,15 +86,22 @@ final class BlobCompactor implements AutoCloseable {
             if (removalBytes == 0
                     || (RECLAIMED_SHARE * removalBytes < record.sizeBytes()
                             && record.visible(Keys.parse(key, 0, key.length)) != null)) {
-                return;
+                return 0;
             }
             List<StoredRow> result = new ArrayList<>();
             staging.write(out -> result.add(out.store(key, record.reclaim(removers))));
             Horizon wasRead = new Horizon(new Coverage(lineage, before.flushed().map()));
-            tiers.replaceRows(
-                    staging, (now, out) -> swapReclaimed(key, read, result.getFirst(), now.row(key), wasRead, out));
+            tiers.replaceRows(staging, (now, out) -> {
+                // A flush adds only writes that were not read, but a join makes up removals that bear old tags.
+                if (tiers.installs() != installsBefore) {
+                    throw new ChangedMeanwhile();
+                }
+                swapReclaimed(key, read, result.getFirst(), now.row(key), wasRead, out);
+            });
+            return read.blobBytes() - result.getFirst().blobBytes();
         } catch (RowBuffers.TooLargeException | ChangedMeanwhile _) {
             // It keeps its removals until the next sweep.
+            return 0;
         } finally {
             before.rows().release();
         }

@@ -11,6 +11,7 @@ import tideline.store.prepared.SnapshotPreparer;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 import tideline.store.snapshot.RowSource;
+import tideline.store.work.BackgroundTask;
 
 /** A store's {@link SnapshotPreparer}, and the thread that advances it after each flush. */
 final class Preparation implements AutoCloseable {

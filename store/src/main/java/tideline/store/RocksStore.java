@@ -25,6 +25,7 @@ import tideline.store.snapshot.CostEstimator;
 import tideline.store.snapshot.CostEstimator.Estimate;
 import tideline.store.snapshot.RowSource;
 import tideline.store.snapshot.SnapshotStager;
+import tideline.store.work.BackgroundTask;
 import tideline.store.work.Workers;
 
 /**
@@ -89,7 +90,7 @@ public final class RocksStore implements Store {
     @Override
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
-        makeRoom(2 * budget.backlogBytes());
+        tiers.flushWhileAbove(2 * budget.backlogBytes());
         try (ContentsView view = openView()) {
             return standings.prepare(view, choose.apply(view), writer, first, wallMillis);
         }
@@ -109,18 +110,19 @@ public final class RocksStore implements Store {
 
     @Override
     public void apply(List<Block> blocks) {
-        makeRoom(budget.backlogBytes());
+        tiers.flushWhileAbove(budget.backlogBytes());
         show(blocks);
     }
 
     @Override
     public void replay(List<Block> blocks) {
         try {
-            makeRoom(budget.backlogBytes());
+            tiers.flushWhileAbove(budget.backlogBytes());
         } catch (DiskFullException _) {
             // Room for all that local writes may pile up, and for the remote ones that were waiting behind them.
             // No client or peer is being served yet, so what is usually kept back for them can be used too.
-            makeRoom(Math.max(3 * budget.backlogBytes(), Runtime.getRuntime().maxMemory() * 3 / 5));
+            tiers.flushWhileAbove(
+                    Math.max(3 * budget.backlogBytes(), Runtime.getRuntime().maxMemory() * 3 / 5));
         }
         show(blocks);
     }
@@ -259,13 +261,6 @@ public final class RocksStore implements Store {
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
         tiers.add(blockFolder.fold(blocks), applied -> applied.advance(spans, highestStamp));
         flushIfDue();
-    }
-
-    private void makeRoom(long limitBytes) {
-        flusher.requireHealthy();
-        blobs.requireHealthy();
-        sweeper.requireHealthy();
-        tiers.flushWhileAbove(limitBytes);
     }
 
     /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */

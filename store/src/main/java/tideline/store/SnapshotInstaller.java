@@ -16,7 +16,7 @@ import tideline.record.block.Block;
  */
 public interface SnapshotInstaller extends AutoCloseable {
     /**
-     * Starts on the snapshot that has this map. The one before may be unfinished, and its whole pages are kept.
+     * Starts on the snapshot that has this map. The one before may be unfinished, and what it {@linkplain #reach reached} is kept.
      *
      * @param floor the writes that are staged for every key already. Their entries are dropped, as the store's own are
      */

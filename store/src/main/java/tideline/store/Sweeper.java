@@ -1,7 +1,9 @@
 package tideline.store;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
@@ -11,9 +13,11 @@ import tideline.clock.Lineage;
 import tideline.record.merge.Entries;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.Edition;
+import tideline.store.rocks.PlannedCompaction;
 import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.Staging;
 import tideline.store.run.KeyRange;
+import tideline.store.work.BackgroundTask;
 
 /**
  * Drops the removals that the reclaimed map covers, in one pass over the store each time that the map moves.
@@ -26,29 +30,14 @@ final class Sweeper implements AutoCloseable {
     /** Flushes wait while a range is rewritten, which takes about as long as a flush does. */
     private static final long RANGE_BYTES = 16 << 20;
 
-    /** A scan must step over deleted rows until they are compacted away, so more than this are not left to chance. */
-    private static final long MOST_DELETED_ROWS = 1_000;
-
-    /** What has been rewritten in a stretch of neighbouring ranges. */
-    private static final class Stretch {
-        final byte[] from;
-        long readBytes;
-        long freedBytes;
-        long deletedRows;
-
-        Stretch(byte[] from) {
-            this.from = from;
-        }
-
-        boolean isWorthCompacting() {
-            return deletedRows > MOST_DELETED_ROWS || 8 * freedBytes > readBytes;
-        }
-    }
+    /** More wait only behind a reader that never ends, or on a full disk, and are left to RocksDB. */
+    private static final int MOST_PLANNED = 1_000;
 
     private final Tiers tiers;
     private final Lineage lineage;
     private final BlobCompactor blobs;
     private final BackgroundTask task;
+    private final Queue<PlannedCompaction> planned = new ArrayDeque<>();
     private volatile boolean closed;
 
     Sweeper(Tiers tiers, Lineage lineage, BlobCompactor blobs) {
@@ -60,10 +49,6 @@ final class Sweeper implements AutoCloseable {
 
     void request() {
         task.request();
-    }
-
-    void requireHealthy() {
-        task.requireHealthy();
     }
 
     @Override
@@ -78,25 +63,26 @@ final class Sweeper implements AutoCloseable {
         if (!due.isSwept() && sweepAll(due.map())) {
             tiers.relabel(now -> now.sweptUpTo(due.map()));
         }
+        compactPlanned();
     }
 
     /** False if the store was closed meanwhile. */
     private boolean sweepAll(ClockMap map) {
         Horizon reclaimed = new Horizon(new Coverage(lineage, map));
-        Stretch stretch = null;
+        SweptStretch stretch = null;
         for (KeyRange range : tiers.readDisk(disk -> KeyRange.between(disk.cuts(RANGE_BYTES)))) {
             if (closed) {
                 return false;
             }
             if (tiers.readDisk(disk -> needsSweeping(range, disk, reclaimed))) {
-                stretch = stretch == null ? new Stretch(range.from()) : stretch;
+                stretch = stretch == null ? new SweptStretch(range.from()) : stretch;
                 sweepRange(range, reclaimed, stretch);
             } else {
-                compact(stretch, range.from());
+                planCompaction(stretch, range.from());
                 stretch = null;
             }
         }
-        compact(stretch, null);
+        planCompaction(stretch, null);
         return !closed;
     }
 
@@ -112,7 +98,7 @@ final class Sweeper implements AutoCloseable {
         }
     }
 
-    private void sweepRange(KeyRange range, Horizon reclaimed, Stretch stretch) {
+    private void sweepRange(KeyRange range, Horizon reclaimed, SweptStretch stretch) {
         List<byte[]> large = new ArrayList<>();
         try (Staging staging = tiers.stage()) {
             tiers.replaceRows(staging, (disk, out) -> {
@@ -128,24 +114,40 @@ final class Sweeper implements AutoCloseable {
                 }
             });
         }
-        large.stream().takeWhile(_ -> !closed).forEach(key -> blobs.reclaim(key, reclaimed, lineage));
+        large.stream().takeWhile(_ -> !closed).forEach(key -> sweepLarge(key, reclaimed, stretch));
     }
 
-    private static void sweepRow(DiskCursor row, Horizon reclaimed, ByteWriter left, RowWriter out, Stretch stretch) {
-        stretch.readBytes += row.rowSize();
+    private void sweepLarge(byte[] key, Horizon reclaimed, SweptStretch stretch) {
+        long blobBytes = tiers.readDisk(disk -> disk.row(key).blobBytes());
+        stretch.noteBlobs(blobBytes, blobs.reclaim(key, reclaimed, lineage));
+    }
+
+    private static void sweepRow(
+            DiskCursor row, Horizon reclaimed, ByteWriter left, RowWriter out, SweptStretch stretch) {
+
         if (hasReclaimed(row, reclaimed)) {
             left.clear();
             left.raw(row.bytes(), row.keyFrom(), row.keySize());
             Entries.reclaim(row.bytes(), row.stateFrom(), row.stateSize(), reclaimed, left);
             out.replace(left.buffer(), row.keySize(), left.size() - row.keySize());
-            stretch.freedBytes += row.rowSize() - left.size();
-            stretch.deletedRows += left.size() == row.keySize() ? 1 : 0;
+            stretch.noteRow(row.rowSize(), row.rowSize() - left.size(), left.size() == row.keySize());
+        } else {
+            stretch.noteRow(row.rowSize(), 0, false);
         }
     }
 
-    private void compact(@Nullable Stretch stretch, byte @Nullable [] until) {
-        if (stretch != null && stretch.isWorthCompacting() && !closed) {
-            tiers.compact(new KeyRange(stretch.from, until));
+    private void planCompaction(@Nullable SweptStretch stretch, byte @Nullable [] until) {
+        if (stretch != null && planned.size() < MOST_PLANNED) {
+            stretch.worthCompacting(until).forEach(range -> planned.add(tiers.planCompaction(range)));
+        }
+    }
+
+    private void compactPlanned() {
+        while (!closed && !planned.isEmpty() && planned.element().tryRun()) {
+            planned.remove();
+        }
+        if (!planned.isEmpty()) {
+            task.requestAfterPause();
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -18,6 +19,7 @@ import tideline.store.Contents.Layer;
 import tideline.store.prepared.FlushSpool;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Edition;
+import tideline.store.rocks.PlannedCompaction;
 import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.Staging;
 import tideline.store.run.KeyRange;
@@ -42,10 +44,12 @@ final class Tiers implements AutoCloseable {
     private final Lineage lineage;
     private final Workers workers;
     private final LongAdder appliedBytes = new LongAdder();
+    private final AtomicLong installs = new AtomicLong();
     private volatile Contents contents;
     private final ReentrantLock ingesting = new ReentrantLock(true);
     private volatile long backlogUntilNanos = System.nanoTime();
     private volatile boolean hasBlobs;
+
     private volatile boolean closed;
     private volatile @Nullable FlushSpool spool;
 
@@ -144,8 +148,14 @@ final class Tiers implements AutoCloseable {
                     flushed,
                     (now, rows) -> now.afterInstall(
                             rows, flushed, joined.join(now.applied().since(before), lineage)));
+            installs.incrementAndGet();
             database.noteInstall();
         });
+    }
+
+    /** Counts the snapshots that have been merged in since the store was opened. */
+    long installs() {
+        return installs.get();
     }
 
     /** Whether the disk has ever had one. */
@@ -186,9 +196,9 @@ final class Tiers implements AutoCloseable {
         }
     }
 
-    /** Blocks until a range's replaced and deleted rows are gone from the files. Flushes go on meanwhile. */
-    void compact(KeyRange range) {
-        database.compact(range);
+    /** See {@link Database#planCompaction}. Flushes go on while it runs. */
+    PlannedCompaction planCompaction(KeyRange range) {
+        return database.planCompaction(range);
     }
 
     /** Waits for an ingest that is under way, and drops the runs. */

@@ -6,6 +6,8 @@ import static tideline.store.TestReplica.export;
 import static tideline.store.TestReplica.key;
 import static tideline.store.TestReplica.put;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,34 @@ class ReclaimTest {
         }
         depot.crash();
         assertEquals(1 + written, export(depot.store).getFirst().body().size());
+    }
+
+    @Test
+    void theSpaceOfDeletedLargeRecordsIsFreed() throws Exception {
+        Random random = new Random();
+        for (int field = 0; field < 30; field++) {
+            String name = "f" + field;
+            depot.write(edits(10, i -> patch("large" + i, Field.of(name, noise(random)))), 0);
+        }
+        depot.store.flush();
+        assertTrue(tableBytesOf(depot) > 3_000_000);
+        depot.write(edits(10, i -> delete("large" + i)), 0);
+        reclaimAll(depot);
+        depot.crash();
+        assertTrue(tableBytesOf(depot) < 100_000, tableBytesOf(depot) + " bytes");
+    }
+
+    @Test
+    void aReaderThatOutlastsASweepLeavesNoDeletedRowsInTheFiles() throws Exception {
+        depot.write(edits(20_000, i -> put("q" + i, "n", "1")), 0);
+        depot.store.flush();
+        depot.write(edits(20_000, i -> delete("q" + i)), 0);
+        try (View _ = depot.store.view()) {
+            reclaimAll(depot);
+        }
+        depot.store.sweep();
+        depot.crash();
+        assertTrue(tableBytesOf(depot) < 20_000, tableBytesOf(depot) + " bytes");
     }
 
     @Test
@@ -189,6 +220,14 @@ class ReclaimTest {
     private static void reclaimAll(TestReplica replica) {
         replica.store.reclaim(replica.store.applied());
         replica.store.sweep();
+    }
+
+    private static long tableBytesOf(TestReplica replica) throws IOException {
+        try (Stream<Path> files = Files.list(replica.folder)) {
+            return files.filter(file -> file.toString().endsWith(".sst"))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
     }
 
     /** Those of deleted records too. */

@@ -172,7 +172,7 @@ class SnapshotTest {
                         depot.snapshot(ClockMap.EMPTY, reached).iterator();
                 for (long left = wholeBytes / 5; left > 0 && chunks.hasNext(); ) {
                     SnapshotChunk chunk = chunks.next();
-                    installer.add(chunk.bytes());
+                    TestReplica.stage(List.of(chunk), installer);
                     left -= chunk.bytes().length;
                     reached = Objects.requireNonNullElse(chunk.completeBefore(), reached);
                 }
@@ -208,7 +208,7 @@ class SnapshotTest {
             installer.begin(source.store.applied());
             List<SnapshotChunk> whole = source.snapshot(ClockMap.EMPTY, new byte[0]);
             List<SnapshotChunk> half = whole.subList(0, whole.size() / 2);
-            half.forEach(chunk -> installer.add(chunk.bytes()));
+            TestReplica.stage(half, installer);
 
             List<Write> between = source.write(edits("2").subList(10, 30), 0);
             installer.begin(source.store.applied());

@@ -108,6 +108,21 @@ class InterruptedSnapshotTest extends Script {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void whatIsStagedGivesWayToWritesThoughItsStreamIsStillOpen() {
+        returnTooLate(1);
+        runUntilReceived(train, RECORDS / 2, Message.Chunk.class::isInstance);
+        fleet.network().block(depots.getFirst(), train);
+        fleet.runFor(ofSeconds(1));
+        train.leaveRoomFor(0);
+        save(train, 5);
+        fleet.runFor(ofSeconds(2));
+        save(train, 5);
+
+        assertEquals(1, fleet.tally().of(Milestone.WRITE_REFUSED));
+        finish();
+    }
+
     private void killTenTimes(Machine victim) {
         for (int kill = 0; kill < 10; kill++) {
             runUntilReceived(train, RECORDS / 12, Message.Chunk.class::isInstance);

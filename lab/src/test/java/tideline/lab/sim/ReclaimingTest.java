@@ -27,6 +27,8 @@ import tideline.sync.wire.Versions;
 class ReclaimingTest extends Script {
     private static final Duration AFTER = ofSeconds(10);
 
+    private static final int RECORDS = 200;
+
     private Machine depot;
     private Machine train;
 
@@ -172,6 +174,51 @@ class ReclaimingTest extends Script {
         }
         fleet.runFor(AFTER.multipliedBy(5));
         assertTrue(keepsRemoval(depot) && keepsRemoval(train));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTransferThatBeganBeforeTheReclaimedMapIsGivenUpAtOnce() {
+        beginSlowSnapshot();
+        train.kill();
+        save(depot, Op.DELETE, KEEP, "r0");
+        fleet.runFor(BEYOND_RETENTION.multipliedBy(2));
+        int[] chunks = {0};
+        fleet.network()
+                .eavesdrop((_, to, message) -> chunks[0] += to == train && message instanceof Message.Chunk ? 1 : 0);
+        train.start();
+        fleet.runUntil(() -> snapshotsInstalled() > 0);
+
+        assertTrue(chunks[0] < 1.4 * RECORDS, chunks[0] + " chunks");
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSpoolThatComesBackAfterItsValuesWereDeletedAndReclaimedIsRefused() {
+        beginSlowSnapshot();
+        byte[] spool = train.disk().readAll("incoming-snapshot");
+        fleet.converge();
+        save(depot, Op.DELETE, KEEP, "r0");
+        fleet.runFor(BEYOND_RETENTION);
+
+        train.kill();
+        train.disk().replace("incoming-snapshot", spool);
+        train.start();
+        fleet.runFor(ofSeconds(1));
+        assertEquals(1, fleet.tally().of(Milestone.TRANSFER_STALE));
+    }
+
+    private void beginSlowSnapshot() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        for (int record = 0; record < RECORDS; record++) {
+            save(depot, Op.PUT, KEEP, "r" + record, Field.of("v", "1"));
+        }
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().setRoute(depot, train, Route.slow(2));
+        exit.run();
+        runUntilReceived(train, 10, Message.Chunk.class::isInstance);
     }
 
     private void restartDepotAfter(Duration time) {

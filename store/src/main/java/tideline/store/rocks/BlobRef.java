@@ -38,7 +38,7 @@ public record BlobRef(long id, long sizeBytes) {
         return out.oneByte(0);
     }
 
-    static KeyRange chunksOf(KeyRange records) {
+    public static KeyRange chunksOf(KeyRange records) {
         byte[] until = records.until();
         return new KeyRange(
                 prefixOf(records.from()).toBytes(),

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -119,13 +118,9 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Merges a range's files down to the last level, beside whatever compaction is running anyway. */
-    public void compact(KeyRange range) {
-        try (CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
-            db.compactRange(db.getDefaultColumnFamily(), range.from(), range.until(), options);
-        } catch (RocksDBException e) {
-            throw Failures.of(e);
-        }
+    /** To rid the files of all that has been replaced or deleted in a range of keys by now. */
+    public PlannedCompaction planCompaction(KeyRange range) {
+        return new PlannedCompaction(db, range);
     }
 
     /** The folder is released once every edition and staging is closed too. */

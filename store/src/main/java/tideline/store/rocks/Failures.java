@@ -19,7 +19,9 @@ final class Failures {
                 || String.valueOf(failure.getMessage()).contains("No such file")) {
             return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure);
         }
-        return status != null && status.getSubCode() == Status.SubCode.NoSpace
+        // Java has no name for "compaction too large", nor for a dropped column family, which cannot happen here.
+        return status != null
+                        && (status.getSubCode() == Status.SubCode.NoSpace || status.getCode() == Status.Code.Undefined)
                 ? new DiskFullException("no room for the store", failure)
                 : of(new IOException(failure.getMessage(), failure));
     }

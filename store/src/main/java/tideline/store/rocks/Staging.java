@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 import tideline.store.run.Cursor;
 
 /** Sorted files that no reader sees until they are ingested. Several threads may write at once. */
@@ -48,11 +50,11 @@ public final class Staging implements AutoCloseable {
     /**
      * As {@link #write}, but the file outlives this staging and the process, until it is ingested or the cache is cleared.
      *
-     * @param name stands for these rows and no others, since they are not read if there is such a file already
+     * @param name stands for these rows and no others, since they are not read if there is a sound file already
      */
     public void writeCached(String name, Supplier<Cursor> source) {
         Path cached = cacheFolder.resolve(name + ".sst");
-        if (!Files.exists(cached)) {
+        if (!isSound(cached)) {
             try (RowWriter out = new RowWriter(options, newFile)) {
                 mergeAll(source.get(), out);
                 // Rows and their blobs are two files, of which a crash could leave one, so they are never cached.
@@ -129,6 +131,21 @@ public final class Staging implements AutoCloseable {
             Files.deleteIfExists(file);
         } catch (IOException e) {
             throw Failures.of(e);
+        }
+    }
+
+    /** A file that has lain here for hours may have rotted, and once ingested it would damage the whole store. */
+    private boolean isSound(Path cached) {
+        if (!Files.exists(cached)) {
+            return false;
+        }
+        try (SstFileReader file = new SstFileReader(options)) {
+            file.open(cached.toString());
+            file.verifyChecksum();
+            return true;
+        } catch (RocksDBException _) {
+            discard(cached);
+            return false;
         }
     }
 

@@ -27,4 +27,8 @@ public record StoredRow(List<BlobRef> blobs, ByteBuffer entries) {
         }
         return sources;
     }
+
+    public long blobBytes() {
+        return blobs.stream().mapToLong(BlobRef::sizeBytes).sum();
+    }
 }

@@ -1,6 +1,7 @@
 package tideline.store.snapshot;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,7 +34,10 @@ final class ChunkTaker {
     private final List<byte[]> pages = new ArrayList<>();
     private final ByteWriter parts = new ByteWriter();
     private final ShardMerger shards;
+    private final IncompletePages incomplete;
     private @Nullable SnapshotJoiner joiner;
+    private byte[] reached = {};
+
     private ClockMap reclaimed = ClockMap.EMPTY;
     private long pagesBytes;
     private long snapshot;
@@ -50,6 +54,7 @@ final class ChunkTaker {
         this.tables = tables;
         this.store = store;
         this.jobs = jobs;
+        this.incomplete = new IncompletePages(tables.staging(), jobs);
         this.shards = new ShardMerger(map, tables, jobs, mergeBytes);
     }
 
@@ -82,27 +87,50 @@ final class ChunkTaker {
     }
 
     void reach(byte[] key) {
+        reached = Arrays.compareUnsigned(key, reached) > 0 ? key : reached;
         if (joiner != null) {
             joiner.reach(key);
         }
     }
 
-    /** No more chunks will come. */
+    /** No more chunks will come. Rows from the key that was reached on may be incomplete, and are left to the next. */
     void breakOff() {
-        if (joiner != null && !ended) {
+        if (ended) {
+            return;
+        }
+        if (joiner != null) {
             joiner.breakOff();
         }
-        startFile();
+        shards.breakOff();
+        startFiles(reached);
     }
 
-    /** Has the pages so far written as a file. */
-    private void startFile() {
+    /**
+     * Has the pages so far written as files.
+     *
+     * @param until rows from this key on are left out; null for no limit
+     */
+    private void startFiles(byte @Nullable [] until) {
+        long place = pagesTaken;
+        List<byte[]> packed = takePages();
+        incomplete.write(until);
+        jobs.start(() -> writeFile(place, packed, until));
+    }
+
+    private List<byte[]> takePages() {
         List<byte[]> packed = List.copyOf(pages);
-        // A snapshot's id and a place in it stand for the same rows for ever.
-        String name = "%016x-%d".formatted(snapshot, pagesTaken);
         pages.clear();
         pagesBytes = 0;
-        jobs.start(() -> tables.write(name, () -> rowsOf(packed, tables.contextFor(map, highestStamp))));
+        return packed;
+    }
+
+    private void writeFile(long place, List<byte[]> packed, byte @Nullable [] until) {
+        // A snapshot's id and a place in it stand for the same rows for ever.
+        String name = "%016x-%d-%d-%x".formatted(snapshot, place, packed.size(), Arrays.hashCode(until));
+        tables.write(name, () -> {
+            Cursor rows = rowsOf(packed, tables.contextFor(map, highestStamp));
+            return until == null ? rows : new RowsBelow(rows, until);
+        });
     }
 
     private void take(Kind kind, byte[] payload) {
@@ -114,7 +142,7 @@ final class ChunkTaker {
             case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
             case PAGE_MAP -> shards.addPageMap(payload);
             case SHARD_PAGE -> shards.addPage(payload, snapshot, highestStamp);
-            case SHARD_END -> shards.startFile(snapshot, highestStamp);
+            case SHARD_END -> shards.endShard(snapshot, highestStamp);
             case PART -> throw new IllegalArgumentException("a part means nothing alone");
             case END -> end();
         }
@@ -141,8 +169,11 @@ final class ChunkTaker {
             return;
         }
         // One file cannot hold a key twice. Two files can, and the merge operator puts the row together again.
-        if (kind == Kind.MORE_OF_A_ROW || pagesBytes >= FILE_PAYLOAD_BYTES) {
-            startFile();
+        if (kind == Kind.MORE_OF_A_ROW) {
+            long place = pagesTaken;
+            incomplete.add(takePages(), (packed, until) -> writeFile(place, packed, until));
+        } else if (pagesBytes >= FILE_PAYLOAD_BYTES || !incomplete.isEmpty()) {
+            startFiles(null);
         }
         pages.add(page);
         pagesTaken++;
@@ -163,7 +194,7 @@ final class ChunkTaker {
         if (joiner != null) {
             joiner.end();
         }
-        startFile();
+        startFiles(null);
         ended = true;
     }
 

@@ -50,7 +50,9 @@ final class Pager {
         while (rows.next() && isWanted.getAsBoolean()) {
             lacking.start(rows);
             for (boolean isFirst = true; lacking.next(); isFirst = false) {
-                if (!isFirst || page.sizeBytes() >= pageBytesAfter(earlierBytes)) {
+                // The page that ends a long row takes no other, since until the next begins the receiver stages none of
+                // it.
+                if (!isFirst || kind == Kind.MORE_OF_A_ROW || page.sizeBytes() >= pageBytesAfter(earlierBytes)) {
                     earlierBytes += page.sizeBytes();
                     out.accept(new Packed(kind, page.pack(), rows.keyBytes()));
                     page = new PageWriter(heads, text);

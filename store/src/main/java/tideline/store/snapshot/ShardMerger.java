@@ -29,7 +29,7 @@ public final class ShardMerger {
     /** The bands of one shard hold little that another replaces, and compaction drops that for less than it would cost here. */
     private static final int UNREDUCED_BYTES = 4 << 10;
 
-    private record Page(Heads heads, byte[] packed, int number) {}
+    private record Page(Heads heads, int number) {}
 
     private final ClockMap snapshotMap;
     private final StagedTables tables;
@@ -37,6 +37,8 @@ public final class ShardMerger {
     private final long mergeBytes;
     private final Map<Long, Heads> headsByNumber = new HashMap<>();
     private final List<Page> waiting = new ArrayList<>();
+    private final List<byte[]> waitingPacked = new ArrayList<>();
+    private final IncompletePages earlier;
     private long waitingBytes;
     private int pages;
 
@@ -46,6 +48,7 @@ public final class ShardMerger {
         this.tables = tables;
         this.jobs = jobs;
         this.mergeBytes = mergeBytes;
+        this.earlier = new IncompletePages(tables.staging(), jobs);
     }
 
     public static byte[] pageMapPayload(long number, ClockMap map) {
@@ -80,35 +83,51 @@ public final class ShardMerger {
         if (heads == null) {
             throw new MalformedException("a page's map is unknown");
         }
-        waiting.add(new Page(heads, in.raw(in.remaining()), pages++));
+        waiting.add(new Page(heads, pages++));
+        waitingPacked.add(in.raw(in.remaining()));
         waitingBytes += payload.length;
         if (EXPANSION * waitingBytes >= mergeBytes || waiting.size() >= MAX_WAITING_PAGES) {
-            startFile(snapshot, highestStamp);
+            List<Page> taken = List.copyOf(waiting);
+            earlier.add(takePacked(), (packed, _) -> merge(taken, packed, snapshot, highestStamp));
         }
     }
 
-    /** Has the pages so far merged. */
-    void startFile(long snapshot, long highestStamp) {
+    /** Has the shard's pages merged. Not sooner, since any of its bands may hold a part of any of its rows. */
+    void endShard(long snapshot, long highestStamp) {
         List<Page> taken = List.copyOf(waiting);
-        waiting.clear();
-        waitingBytes = 0;
-        jobs.start(() -> merge(taken, snapshot, highestStamp));
+        List<byte[]> packed = takePacked();
+        earlier.write(null);
+        jobs.start(() -> merge(taken, packed, snapshot, highestStamp));
+    }
+
+    /** The snapshot was cut off, and an unfinished shard is left to the next. */
+    void breakOff() {
+        earlier.discard();
     }
 
     boolean isEmpty() {
-        return waiting.isEmpty();
+        return waiting.isEmpty() && earlier.isEmpty();
+    }
+
+    private List<byte[]> takePacked() {
+        List<byte[]> packed = List.copyOf(waitingPacked);
+        waiting.clear();
+        waitingPacked.clear();
+        waitingBytes = 0;
+        return packed;
     }
 
     /** Pages that do not fit the heap together make several files, and the merge operator finishes the job. */
-    private void merge(List<Page> taken, long snapshot, long highestStamp) {
+    private void merge(List<Page> taken, List<byte[]> packed, long snapshot, long highestStamp) {
         PageContext context = tables.contextFor(snapshotMap, highestStamp);
         List<Cursor> open = new ArrayList<>();
         long heapBytes = 0;
-        for (Page page : taken) {
-            PageReader reader = new PageReader(page.packed(), page.heads(), context);
+        for (int i = 0; i < taken.size(); i++) {
+            Page page = taken.get(i);
+            PageReader reader = new PageReader(packed.get(i), page.heads(), context);
             open.add(new CheckedRows(List.of(reader).iterator()));
             heapBytes += reader.heapBytes() + 2 * CheckedRows.BATCH_BYTES;
-            if (heapBytes >= mergeBytes || page.equals(taken.getLast())) {
+            if (heapBytes >= mergeBytes || i == taken.size() - 1) {
                 // It says which pages, since a restart with another heap divides them differently.
                 String name = "%016x-%d-to-%d".formatted(snapshot, page.number() + 1 - open.size(), page.number());
                 tables.write(name, () -> new MergedCursor(open, UNREDUCED_BYTES));

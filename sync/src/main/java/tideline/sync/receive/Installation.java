@@ -117,8 +117,12 @@ public final class Installation {
 
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
     public void tick(Turn turn) {
-        boolean isInTheWay = committer.isDiskFull() && !staged.isEmpty();
-        if (!isUnderWay() && !turn.isTaken() && (isInTheWay || staged.isStale() || staged.isOvertaken())) {
+        if (isUnderWay() || staged.isEmpty()) {
+            return;
+        }
+        if (committer.isDiskFull()) {
+            staged.giveWay();
+        } else if (!turn.isTaken() && (staged.isStale() || staged.isOvertaken())) {
             staged.discard();
         }
     }

@@ -96,6 +96,10 @@ final class SpoolLoader {
             MalformedException.unless(
                     context.coverage(context.store().applied()).covers(start.applied()),
                     "the store has lost writes since");
+            // A crash may bring back a spool that had been thrown away, after which reclaiming went on.
+            if (!context.coverage(start.applied()).covers(context.store().reclaimed())) {
+                throw new StaleSnapshotException("it may have values whose removals the store has reclaimed since");
+            }
             appliedAtStart = start.applied();
             installer = context.store().stageSnapshot(appliedAtStart);
         }
@@ -110,7 +114,22 @@ final class SpoolLoader {
             if (!floor.isEmpty()) {
                 throw new StaleSnapshotException("a join would not see the values that the first pass staged");
             }
+            requireNoPassBelow(installer().joinedBelow());
             joinedBelow = joinedBelow.join(installer().joinedBelow(), context.lineage());
+        }
+    }
+
+    /**
+     * The floor is what all the snapshots of a pass share. Were it below this source's reclaimed map, the second pass would
+     * be whole as well, and refused, so the transfer is given up now rather than at the end of the first.
+     */
+    private void requireNoPassBelow(ClockMap reclaimed) {
+        for (ClockMap earlier : passMaps) {
+            if (context.lineage().knows(earlier)
+                    && !context.coverage(earlier.join(context.newest(), context.lineage()))
+                            .covers(reclaimed)) {
+                throw new StaleSnapshotException("it began before its source's removals were reclaimed");
+            }
         }
     }
 

@@ -154,6 +154,11 @@ public final class StagedTransfer {
         keepFirst(position.entriesBeforeLastSnapshot());
     }
 
+    /** Frees its space for clients' writes. No other is begun until there is more room, or a while has passed. */
+    public void giveWay() {
+        fail(Failure.DISK_FULL);
+    }
+
     /** Another may be begun at once. */
     public void discard() {
         position = new TransferPosition(context.lineage());
