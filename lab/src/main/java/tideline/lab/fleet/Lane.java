@@ -1,28 +1,35 @@
 package tideline.lab.fleet;
 
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /** One direction of a link: the state that all of the link's connections share. Thread-safe. */
 final class Lane {
-    /** A sender that wakes late may make up this much, or timer slack would lower every cap. */
-    private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
     private static final long RETRANSMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final LongAdder deliveredBytes = new LongAdder();
-    private volatile Shape shape = Shape.UNLIMITED;
+    private final Transmitter own = new Transmitter();
+    private final Set<Transmitter> shared = new CopyOnWriteArraySet<>();
     private volatile double lossShare;
     private boolean cut;
-    private long freeAtNanos = System.nanoTime();
 
     Shape shape() {
-        return shape;
+        return own.shape();
     }
 
     void shape(Shape shape) {
-        this.shape = shape;
+        own.shape(shape);
+    }
+
+    void share(Transmitter transmitter) {
+        shared.add(transmitter);
+    }
+
+    boolean isShared() {
+        return !shared.isEmpty();
     }
 
     void lose(double shareOfPackets) {
@@ -40,7 +47,7 @@ final class Lane {
 
     /** Waits until the far end would have a chunk that was sent at {@code sentAtNanos}. */
     void carry(int bytes, long sentAtNanos) throws InterruptedException {
-        TimeUnit.NANOSECONDS.sleep(sentAtNanos + shape.oneWayNanos() + stallNanos(bytes) - System.nanoTime());
+        TimeUnit.NANOSECONDS.sleep(sentAtNanos + shape().oneWayNanos() + stallNanos(bytes) - System.nanoTime());
         TimeUnit.NANOSECONDS.sleep(takeTurn(bytes) - System.nanoTime());
         awaitWhole();
         deliveredBytes.add(bytes);
@@ -53,7 +60,7 @@ final class Lane {
     /** A chunk is late by a time-out if any of its packets is lost, and by twice as much more if that is lost again. */
     private long stallNanos(int bytes) {
         long stall = 0;
-        long timeout = RETRANSMIT_NANOS + 2 * shape.oneWayNanos();
+        long timeout = RETRANSMIT_NANOS + 2 * shape().oneWayNanos();
         double odds = 1 - Math.pow(1 - lossShare, Math.ceilDiv(bytes, Shape.PACKET_BYTES));
         for (; ThreadLocalRandom.current().nextDouble() < odds; odds = lossShare, timeout *= 2) {
             stall += timeout;
@@ -61,9 +68,12 @@ final class Lane {
         return stall;
     }
 
-    private synchronized long takeTurn(int bytes) {
-        freeAtNanos = Math.max(freeAtNanos, System.nanoTime() - CATCH_UP_NANOS) + shape.nanosToSend(bytes);
-        return freeAtNanos;
+    private long takeTurn(int bytes) {
+        long sentNanos = own.takeTurn(bytes);
+        for (Transmitter transmitter : shared) {
+            sentNanos = Math.max(sentNanos, transmitter.takeTurn(bytes));
+        }
+        return sentNanos;
     }
 
     private synchronized void awaitWhole() throws InterruptedException {

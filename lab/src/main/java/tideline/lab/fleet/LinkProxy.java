@@ -69,6 +69,12 @@ public final class LinkProxy implements AutoCloseable {
         back.shape(shape);
     }
 
+    /** From now on this link also crosses the bottleneck, behind which stands either the dialler or its peer. */
+    public void share(Bottleneck bottleneck, boolean diallerIsBehind) {
+        out.share(diallerIsBehind ? bottleneck.outward : bottleneck.inward);
+        back.share(diallerIsBehind ? bottleneck.inward : bottleneck.outward);
+    }
+
     /** From now on the link works for a while, and then resets its connections and all new ones for a while. */
     public synchronized void flap(Duration up, Duration down) {
         if (flapper == null) {

@@ -15,6 +15,9 @@ final class Relay {
 
     private static final int DIAL_TIMEOUT_MILLIS = 10_000;
 
+    /** The kernel would otherwise take megabytes of each connection ahead of the bottleneck, which no router does. */
+    private static final int SHARED_BUFFER_BYTES = 128 << 10;
+
     private interface Task {
         void run() throws IOException, InterruptedException;
     }
@@ -42,6 +45,9 @@ final class Relay {
             if (awaitPassage(outward)) {
                 dialler.setTcpNoDelay(true);
                 peer.setTcpNoDelay(true);
+                if (back.isShared()) {
+                    peer.setReceiveBufferSize(SHARED_BUFFER_BYTES);
+                }
                 peer.connect(target, DIAL_TIMEOUT_MILLIS);
                 threads.execute(() -> quietly(() -> inward.fill(peer)));
                 threads.execute(() -> lastly(() -> outward.drain(peer)));

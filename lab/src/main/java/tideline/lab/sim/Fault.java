@@ -10,6 +10,8 @@ enum Fault {
     STORM,
     SLOW_ROUTE,
     LOSSY_ROUTE,
+    /** All of one machine's connections, or of two machines', squeeze through one link, whose rate then changes. */
+    SHARED_LINK,
     /** A slow route that comes and goes every few seconds, and resets its connections each time. */
     FLAPPING_ROUTE,
     PAUSE,

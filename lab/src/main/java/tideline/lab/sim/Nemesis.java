@@ -64,6 +64,7 @@ final class Nemesis {
             case STORM -> isolateTrains();
             case SLOW_ROUTE -> slowRoute(victim, other);
             case LOSSY_ROUTE -> lossyRoute(victim, peerOf(victim, other));
+            case SHARED_LINK -> sharedLink(random.nextBoolean() ? List.of(victim) : List.of(victim, other), millis);
             case FLAPPING_ROUTE -> flappingRoute(victim, peerOf(victim, other));
             case PAUSE -> pause(victim);
             case SLOW_LANE -> slowLane(victim);
@@ -110,6 +111,12 @@ final class Nemesis {
         Route lossy = new Route(random.nextInt(100), 2 + random.nextInt(50), 1024, pick(List.of(1, 3, 10, 30)));
         fleet.network().setRoute(one, another, lossy);
         return () -> fleet.network().resetRoute(one, another);
+    }
+
+    private Runnable sharedLink(List<Machine> behind, int millis) {
+        SharedLink link = fleet.network().share(behind, 1 + random.nextInt(20), random.nextInt(1_000));
+        later(millis / 2, () -> link.setRate(1 + random.nextInt(20)));
+        return () -> fleet.network().unshare(link);
     }
 
     private Runnable flappingRoute(Machine one, Machine another) {

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * @param lossPercent of packets. Above TCP a loss shows as a stall, which holds up all that follows
  */
 record Route(int latencyMillis, int bytesPerMilli, int windowBytes, int lossPercent) {
-    private static final int LONGEST_PIECE_MILLIS = 400;
+    private static final int LONGEST_PIECE_MILLIS = 25;
     private static final int RETRANSMIT_MILLIS = 200;
 
     /** Small, as the simulator's messages are. */
@@ -25,13 +25,14 @@ record Route(int latencyMillis, int bytesPerMilli, int windowBytes, int lossPerc
         return new Route(25, bytesPerMilli, 1024);
     }
 
-    int longestPieceBytes() {
-        return lossPercent > 0 ? PACKET_BYTES : bytesPerMilli * LONGEST_PIECE_MILLIS;
+    /** @param rate the bytes a millisecond that the connection gets, which are fewer on a shared link */
+    int longestPieceBytes(double rate) {
+        return lossPercent > 0 ? PACKET_BYTES : (int) Math.ceil(rate * LONGEST_PIECE_MILLIS);
     }
 
     /** Each time the same piece is lost, the sender waits twice as long. */
-    long millisToCarry(int pieceBytes, RandomGenerator random) {
-        long millis = pieceBytes / bytesPerMilli;
+    double millisToCarry(int pieceBytes, double rate, RandomGenerator random) {
+        double millis = pieceBytes / rate;
         long timeoutMillis = RETRANSMIT_MILLIS + 2L * latencyMillis;
         for (; lossPercent > 0 && random.nextInt(100) < lossPercent; timeoutMillis *= 2) {
             millis += timeoutMillis;

@@ -3,12 +3,15 @@ package tideline.lab.sim;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Connection;
+import tideline.sync.host.RateEstimator;
 import tideline.sync.wire.Message;
 
 /**
@@ -18,13 +21,15 @@ import tideline.sync.wire.Message;
 final class Socket implements Connection {
     private static final int LENGTH_PREFIX_BYTES = 4;
     private static final int CONNECT_RETRY_MILLIS = 3000;
-    private static final int RATE_UNKNOWN_MILLIS = 1000;
 
     private sealed interface Packet {
         record Connect() implements Packet {}
 
-        /** @param whole the same as the bytes, unless those leave out what crossed before a cut */
-        record Frame(byte[] bytes, byte[] whole, long sentAtMillis, Tap.Overheard overheard) implements Packet {}
+        /**
+         * @param whole the same as the bytes, unless those leave out what crossed before a cut
+         * @param dueMillis the soonest that its first byte can arrive
+         */
+        record Frame(byte[] bytes, byte[] whole, long dueMillis, Tap.Overheard overheard) implements Packet {}
 
         record Close() implements Packet {}
     }
@@ -35,12 +40,15 @@ final class Socket implements Connection {
     private final Machine remote;
     private final Socket other;
     private final Queue<Packet> outbound = new ArrayDeque<>();
+    private final RateEstimator rate = new RateEstimator();
     private @Nullable Tap tap;
     private @Nullable VirtualLoop loop;
     private @Nullable Listener listener;
     private boolean closed;
     private boolean moving;
-    private long firstFrameMillis = -1;
+    /** Time passes in whole milliseconds, and many small frames may cross in one. */
+    private double owedMillis;
+
     private int queuedBytes;
     private int deliveredOfFirstFrame;
     private Packet.@Nullable Frame arriving;
@@ -79,7 +87,7 @@ final class Socket implements Connection {
         Tap.Overheard overheard = tap().sent(whole);
         if (!closed) {
             queuedBytes += LENGTH_PREFIX_BYTES + bytes.length;
-            enqueue(new Packet.Frame(bytes, whole, timeline.nowMillis(), overheard));
+            enqueue(new Packet.Frame(bytes, whole, timeline.nowMillis() + delayMillis(), overheard));
         }
     }
 
@@ -88,12 +96,9 @@ final class Socket implements Connection {
         return !closed && queuedBytes < network.route(machine, remote).windowBytes();
     }
 
-    /** The truth, after about as long as a real connection needs to estimate it. */
     @Override
     public OptionalLong linkBytesPerSecond() {
-        return firstFrameMillis < 0 || timeline.nowMillis() - firstFrameMillis < RATE_UNKNOWN_MILLIS
-                ? OptionalLong.empty()
-                : OptionalLong.of(1000L * network.route(remote, machine).bytesPerMilli());
+        return rate.bytesPerSecond();
     }
 
     @Override
@@ -174,16 +179,40 @@ final class Socket implements Connection {
             return;
         }
         moving = true;
-        Route route = network.route(machine, remote);
         Packet packet = outbound.element();
-        if (packet instanceof Packet.Frame frame) {
-            int left = LENGTH_PREFIX_BYTES + frame.bytes().length - deliveredOfFirstFrame;
-            int piece = Math.min(left, route.longestPieceBytes());
-            long inFlight = Math.max(0, frame.sentAtMillis() + route.latencyMillis() - timeline.nowMillis());
-            timeline.after(inFlight + route.millisToCarry(piece, network.random()), () -> arrive(packet, piece));
+        if (!(packet instanceof Packet.Frame frame)) {
+            timeline.after(delayMillis(), () -> arrive(packet, 0));
+        } else if (frame.dueMillis() > timeline.nowMillis()) {
+            timeline.after(frame.dueMillis() - timeline.nowMillis(), () -> carryPieceOf(frame));
         } else {
-            timeline.after(route.latencyMillis(), () -> arrive(packet, 0));
+            carryPieceOf(frame);
         }
+    }
+
+    private void carryPieceOf(Packet.Frame frame) {
+        Route route = network.route(machine, remote);
+        List<SharedLink.Way> ways = network.sharedWays(machine, remote);
+        double share = route.bytesPerMilli();
+        for (SharedLink.Way way : ways) {
+            share = Math.min(share, way.enter(this, route.bytesPerMilli(), timeline.nowMillis()));
+        }
+        int left = LENGTH_PREFIX_BYTES + frame.bytes().length - deliveredOfFirstFrame;
+        int piece = Math.min(left, route.longestPieceBytes(share));
+        owedMillis += route.millisToCarry(piece, share, network.random());
+        long millis = (long) owedMillis;
+        owedMillis -= (double) millis;
+        timeline.after(millis, () -> {
+            ways.forEach(way -> way.leave(this, piece));
+            arrive(frame, piece);
+        });
+    }
+
+    private long delayMillis() {
+        long millis = network.route(machine, remote).latencyMillis();
+        for (SharedLink.Way way : network.sharedWays(machine, remote)) {
+            millis += way.queueMillis(timeline.nowMillis());
+        }
+        return millis;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -250,12 +279,13 @@ final class Socket implements Connection {
             }
             return;
         }
+        rate.onRead(bytes);
+        rate.onDrained(TimeUnit.MILLISECONDS.toNanos(timeline.nowMillis()), completed == null);
         tell(listener -> {
             tap().receivedBytes(timeline.nowMillis());
             listener.onBytes(bytes);
         });
         if (completed != null) {
-            firstFrameMillis = firstFrameMillis < 0 ? timeline.nowMillis() : firstFrameMillis;
             timeline.mix(Arrays.hashCode(completed.bytes()));
             tell(listener -> {
                 tap().received(completed.overheard(), timeline.nowMillis());

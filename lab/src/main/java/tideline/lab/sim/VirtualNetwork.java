@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import tideline.sync.wire.Message;
@@ -20,6 +21,7 @@ final class VirtualNetwork {
 
     private final List<Flap> flaps = new ArrayList<>();
     private final List<Eavesdropper> eavesdroppers = new ArrayList<>();
+    private final List<SharedLink> sharedLinks = new ArrayList<>();
     private final CutFrames cutFrames = new CutFrames();
     private final Timeline timeline;
     private final RandomGenerator random;
@@ -79,6 +81,25 @@ final class VirtualNetwork {
         routes.remove(path(another, one));
     }
 
+    /** Puts these machines behind one link, until {@link #heal}. */
+    SharedLink share(List<Machine> behind, int bytesPerMilli, int longestQueueMillis) {
+        sharedLinks.add(new SharedLink(behind, bytesPerMilli, longestQueueMillis));
+        return sharedLinks.getLast();
+    }
+
+    void unshare(SharedLink link) {
+        sharedLinks.remove(link);
+    }
+
+    List<SharedLink.Way> sharedWays(Machine from, Machine to) {
+        return sharedLinks.isEmpty()
+                ? List.of()
+                : sharedLinks.stream()
+                        .map(link -> link.wayBetween(from, to))
+                        .filter(Objects::nonNull)
+                        .toList();
+    }
+
     /** Silently holds up all that one machine sends to another. Returns what undoes it. */
     Runnable block(Machine from, Machine to) {
         return count(blocks, path(from, to));
@@ -110,6 +131,7 @@ final class VirtualNetwork {
     void heal() {
         flaps.clear();
         routes.clear();
+        sharedLinks.clear();
         blocks.clear();
         isolations.clear();
         release();

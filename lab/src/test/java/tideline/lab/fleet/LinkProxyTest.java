@@ -55,6 +55,27 @@ class LinkProxyTest {
     }
 
     @Test
+    void linksThatShareABottleneckTogetherDeliverNoSoonerThanItsRateAllows() throws Exception {
+        Bottleneck bottleneck = new Bottleneck();
+        bottleneck.setRate(4);
+        link.share(bottleneck, true);
+        try (LinkProxy second = LinkProxy.to(ReplicaSpec.loopback(listener.getLocalPort()));
+                Socket secondDialler = new Socket(
+                        second.address().getAddress(), second.address().getPort());
+                Socket secondPeer = listener.accept()) {
+            second.share(bottleneck, false);
+            long startNanos = System.nanoTime();
+
+            dialler.getOutputStream().write(new byte[100_000]);
+            secondPeer.getOutputStream().write(new byte[100_000]);
+
+            assertEquals(100_000, peer.getInputStream().readNBytes(100_000).length);
+            assertEquals(100_000, secondDialler.getInputStream().readNBytes(100_000).length);
+            assertTrue(System.nanoTime() - startNanos > 380_000_000, "0.2 s for each");
+        }
+    }
+
+    @Test
     void aCutHidesBothDataAndACloseUntilItHeals() throws IOException {
         link.cut();
         dialler.getOutputStream().write(7);

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Connection;
+import tideline.sync.host.RateEstimator;
 
 /** The loop's side of a link. {@link Receiver} is the socket's side, and calls this only by way of the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed

@@ -96,9 +96,9 @@ public sealed interface Entry {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Footprint(long memoryMegabytes, int threads, int sockets) {}
 
-    /** The writes acknowledged so far, and the slowest answers since the last sample. */
+    /** The writes acknowledged so far, how many of them it says that no peer has, and the slowest answers since the last sample. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Served(long writes, long slowestWriteMillis, long slowestReadMillis) {}
+    record Served(long writes, long unsentWrites, long slowestWriteMillis, long slowestReadMillis) {}
 
     /** The replica's own counters. They go into figures, and never into the check. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -51,7 +51,7 @@ final class Director {
     private void apply(Step step, Wire wire) {
         boolean wasCut = wire.isCut();
         long at = stage.now();
-        wire.apply(step);
+        wire.apply(step, stage.bottlenecks());
         if (wire.isCut() != wasCut) {
             stage.record().add(new Wired(wire.dialler(), at, wire.peer(), wire.isCut()));
         }

@@ -64,7 +64,7 @@ final class Member implements AutoCloseable {
             case RESTORE -> process.restore();
             case UPGRADE -> process.runWith(releases.tested());
             case DOWNGRADE -> process.runWith(releases.previous());
-            case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE ->
+            case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE, SHARE ->
                 throw new IllegalArgumentException(action + " is for links");
         }
     }

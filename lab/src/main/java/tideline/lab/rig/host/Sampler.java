@@ -60,9 +60,13 @@ final class Sampler {
     private void sample() throws InterruptedException {
         int starts = member.starts();
         Received received;
+        long unsent;
         Usage usage;
+        long saved = writer.savedWrites();
         try {
-            JsonNode counters = member.api().status().required("received");
+            JsonNode status = member.api().status();
+            unsent = status.required("unsent_writes").asLong();
+            JsonNode counters = status.required("received");
             received = new Received(
                     counters.required("writes").asLong(),
                     counters.required("duplicates").asLong(),
@@ -84,7 +88,8 @@ final class Sampler {
                         total.cpuMillis(),
                         new Footprint(usage.proportionalBytes() / 1_000_000, usage.threads(), usage.sockets()),
                         new Served(
-                                writer.savedWrites(),
+                                saved,
+                                unsent,
                                 writer.caller().takeSlowestMillis(),
                                 reader.caller().takeSlowestMillis()),
                         total.received(),

@@ -3,7 +3,9 @@ package tideline.lab.rig.host;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import tideline.lab.fleet.Bottleneck;
 import tideline.lab.fleet.Direction;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.rig.scenario.Step;
@@ -46,7 +48,8 @@ final class Wire {
         return !outCutBy.isEmpty() && !backCutBy.isEmpty();
     }
 
-    void apply(Step step) {
+    /** @param bottlenecks this host's, by the replicas behind each */
+    void apply(Step step, Map<Set<String>, Bottleneck> bottlenecks) {
         String cause = step.replica() + "/" + step.peer();
         Set<String> saying = step.replica().equals(dialler) ? outCutBy : backCutBy;
         Set<String> hearing = step.replica().equals(dialler) ? backCutBy : outCutBy;
@@ -62,6 +65,11 @@ final class Wire {
             case DEAFEN -> hearing.add(cause);
             case RESET -> proxy.reset();
             case SHAPE -> proxy.shape(step.shape());
+            case SHARE -> {
+                Bottleneck bottleneck = bottlenecks.computeIfAbsent(Set.copyOf(step.group()), _ -> new Bottleneck());
+                bottleneck.setRate(step.shape().megabitsPerSecond());
+                proxy.share(bottleneck, step.replica().equals(dialler));
+            }
             case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE, DOWNGRADE ->
                 throw new IllegalArgumentException(step.toString());
         }

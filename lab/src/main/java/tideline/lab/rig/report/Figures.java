@@ -10,12 +10,14 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import tideline.lab.fleet.Fingerprint;
 import tideline.lab.rig.check.Checker;
 import tideline.lab.rig.check.Convergence;
 import tideline.lab.rig.check.Faults.Period;
 import tideline.lab.rig.check.Finding;
 import tideline.lab.rig.history.Entry.Footprint;
+import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.Entry.Joined;
 import tideline.lab.rig.history.Entry.Loaded;
 import tideline.lab.rig.history.Entry.Received;
@@ -79,6 +81,10 @@ final class Figures {
                 returnsByWay(),
                 lag.secondsDuring(calm),
                 lag.secondsDuring(storm),
+                scenario.layout().replicas().stream()
+                        .mapToLong(this::timesGoneOfflineInStorm)
+                        .sum(),
+                new SharedLinks(history).use(calm, storm),
                 calmCosts(),
                 perHost(calm, load -> load.busyCores() / load.cores()),
                 perHost(storm, load -> load.busyCores() / load.cores()),
@@ -94,6 +100,16 @@ final class Figures {
         return history.everyone(Joined.class).stream()
                 .map(host -> history.of(host, Joined.class).getFirst().machine())
                 .collect(groupingBy(machine -> machine, TreeMap::new, counting()));
+    }
+
+    private long timesGoneOfflineInStorm(String replica) {
+        List<Boolean> offline = history.of(replica, Glanced.class).stream()
+                .filter(glance -> storm.contains(glance.at()))
+                .map(glance -> glance.state().equals("offline"))
+                .toList();
+        return IntStream.range(1, offline.size())
+                .filter(i -> offline.get(i) && !offline.get(i - 1))
+                .count();
     }
 
     private Map<String, Summary.Returns> returnsByWay() {
@@ -116,6 +132,7 @@ final class Figures {
                 group.stream().mapToDouble(Return::awaySeconds).min().orElse(0),
                 group.stream().mapToDouble(Return::awaySeconds).max().orElse(0),
                 spread(group, Return::seconds),
+                spread(group, back -> (back.safeAt() - back.away().to()) / 1e3),
                 spread(group, Return::floorSeconds),
                 spread(group, back -> back.bytes() / 1e6),
                 bytes,

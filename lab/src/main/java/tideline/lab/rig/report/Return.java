@@ -18,6 +18,7 @@ import tideline.lab.rig.scenario.Action;
  * A train's way back from being cut off from all its depots, or from being wiped.
  *
  * @param currentAt when a client was first told that it was current, or the end of its record if none ever was
+ * @param safeAt the first sample by which a peer had all the writes that it came back with
  * @param bytes both ways, as its link proxies counted
  * @param received by its own counters, which take in the writes made while it caught up
  * @param floorSeconds the least time that its link's cap allowed for the bytes that it was sent
@@ -28,6 +29,7 @@ record Return(
         Way way,
         long currentAt,
         boolean arrived,
+        long safeAt,
         long bytes,
         Received received,
         double floorSeconds) {
@@ -109,10 +111,21 @@ record Return(
                     wiped ? Way.FROM_AN_EMPTY_DISK : wayBetween(before, after),
                     currentAt,
                     arrival.isPresent(),
+                    safeAt(samples, before),
                     bytesIn + after.bytesOut() - before.bytesOut(),
                     after.received().minus(before.received()),
                     megabits == 0 ? 0 : bytesIn * 8e-6 / megabits);
         });
+    }
+
+    private static long safeAt(List<Sampled> samples, Sampled before) {
+        return samples.stream()
+                .filter(sample -> sample.at() > before.at())
+                .filter(sample -> sample.served().writes() - sample.served().unsentWrites()
+                        >= before.served().writes())
+                .findFirst()
+                .orElse(samples.getLast())
+                .at();
     }
 
     static Way wayBetween(Sampled before, Sampled after) {

@@ -13,6 +13,8 @@ import tideline.lab.rig.check.Finding;
  *
  * @param machines how many there were of each kind
  * @param returns by the way that trains caught up
+ * @param timesGoneOfflineInStorm how often any replica said so, having said otherwise just before
+ * @param sharedLinks by the first of the replicas behind each
  * @param calmCosts by role, over the replicas that stayed connected
  * @param duplicateShare of all writes that arrived anywhere, by the replicas' own counters
  */
@@ -31,6 +33,8 @@ public record Summary(
         Map<String, Returns> returns,
         Spread calmLagSeconds,
         Spread stormLagSeconds,
+        long timesGoneOfflineInStorm,
+        Map<String, SharedLinkUse> sharedLinks,
         Map<String, Cost> calmCosts,
         Spread calmBusyShareOfHosts,
         Spread stormBusyShareOfHosts,
@@ -51,11 +55,15 @@ public record Summary(
             double shortestAwaySeconds,
             double longestAwaySeconds,
             Spread secondsToCurrent,
+            Spread secondsUntilOwnWritesAreSafe,
             Spread linkFloorSeconds,
             Spread megabytes,
             long totalBytes,
             double bytesPerWrite,
             long duplicateWrites) {}
+
+    /** Both directions together. */
+    public record SharedLinkUse(double calmMegabits, double stormMegabytes, double megabitsAfterStorm) {}
 
     public record Cost(
             Spread cores,

@@ -16,6 +16,8 @@ public enum Action {
     HEAL,
     RESET,
     SHAPE,
+    /** Puts replicas behind one link, or changes its rate. */
+    SHARE,
     KILL,
     START,
     PAUSE,
@@ -30,7 +32,7 @@ public enum Action {
 
     public boolean actsOnLinks() {
         return switch (this) {
-            case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE -> true;
+            case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE, SHARE -> true;
             case KILL, START, PAUSE, RESUME, WIPE, BACKUP, RESTORE, UPGRADE, DOWNGRADE -> false;
         };
     }

@@ -1,6 +1,7 @@
 package tideline.lab.rig.scenario;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -12,7 +13,7 @@ import tideline.sync.Role;
  * Who is in the fleet, and who dials whom. Trains are dealt to their home depots in runs, so {@code train-1..78} are
  * the trains of the first depots. A depot lists all other depots, and a train three.
  */
-public record Layout(int depots, int trains) {
+public record Layout(List<Integer> trainsOfDepots) {
     private static final String DEPOT = "depot-";
     private static final String TRAIN = "train-";
 
@@ -23,9 +24,24 @@ public record Layout(int depots, int trains) {
     private static final int DEPOT_WEIGHT = 3;
 
     public Layout {
-        if (depots < 1 || trains < 0) {
+        if (trainsOfDepots.isEmpty() || Collections.min(trainsOfDepots) < 0) {
             throw new IllegalArgumentException("a fleet needs a depot");
         }
+    }
+
+    /** With the trains dealt evenly. */
+    public Layout(int depots, int trains) {
+        this(IntStream.range(0, depots)
+                .mapToObj(depot -> Math.ceilDiv((depot + 1) * trains, depots) - Math.ceilDiv(depot * trains, depots))
+                .toList());
+    }
+
+    public int depots() {
+        return trainsOfDepots.size();
+    }
+
+    public int trains() {
+        return trainsOfDepots.stream().mapToInt(Integer::intValue).sum();
     }
 
     public static Role role(String replica) {
@@ -34,24 +50,24 @@ public record Layout(int depots, int trains) {
 
     /** Depots first, then trains. */
     public List<String> replicas() {
-        return Stream.concat(names(DEPOT, depots), names(TRAIN, trains)).toList();
+        return Stream.concat(names(DEPOT, depots()), names(TRAIN, trains())).toList();
     }
 
     /** The replica's place in {@link #replicas()}. */
     public int indexOf(String replica) {
         boolean depot = role(replica) == Role.DEPOT;
         int number = replica.matches("(depot|train)-\\d{1,6}") ? number(replica) : 0;
-        if (number < 1 || number > (depot ? depots : trains)) {
+        if (number < 1 || number > (depot ? depots() : trains())) {
             throw new IllegalArgumentException("there is no " + replica + " in this fleet");
         }
-        return number - 1 + (depot ? 0 : depots);
+        return number - 1 + (depot ? 0 : depots());
     }
 
     /** The depots that a replica dials, in order of preference. */
     public List<String> peersOf(String replica) {
         int self = number(replica) - 1;
         Stream<Integer> peers = switch (role(replica)) {
-            case DEPOT -> IntStream.range(0, depots).boxed().filter(peer -> peer != self);
+            case DEPOT -> IntStream.range(0, depots()).boxed().filter(peer -> peer != self);
             case TRAIN -> depotsOfTrain(self);
         };
         return peers.distinct().map(depot -> DEPOT + (depot + 1)).toList();
@@ -62,15 +78,15 @@ public record Layout(int depots, int trains) {
         List<List<String>> shares =
                 Stream.<List<String>>generate(ArrayList::new).limit(hosts).toList();
         int[] load = new int[hosts];
-        for (int depot = 0; depot < depots; depot++) {
-            int host = depot * hosts / depots;
+        for (int depot = 0; depot < depots(); depot++) {
+            int host = depot * hosts / depots();
             shares.get(host).add(DEPOT + (depot + 1));
             load[host] += DEPOT_WEIGHT;
         }
         PriorityQueue<Integer> lightestFirst = new PriorityQueue<>(
                 Comparator.<Integer>comparingInt(host -> load[host]).thenComparing(host -> host));
         IntStream.range(0, hosts).forEach(lightestFirst::add);
-        for (String train : names(TRAIN, trains).toList()) {
+        for (String train : names(TRAIN, trains()).toList()) {
             int host = lightestFirst.remove();
             shares.get(host).add(train);
             load[host]++;
@@ -81,12 +97,20 @@ public record Layout(int depots, int trains) {
 
     /** Neighbouring trains have different second choices, so a dead depot's trains spread over its region. */
     private Stream<Integer> depotsOfTrain(int train) {
-        int home = train * depots / trains;
+        int home = homeOf(train);
         int regionStart = home - home % REGION_DEPOTS;
-        int regionSize = Math.min(REGION_DEPOTS, depots - regionStart);
+        int regionSize = Math.min(REGION_DEPOTS, depots() - regionStart);
         int others = Math.max(1, regionSize - 1);
         return Stream.of(0, 1 + train % others, 1 + (train + 1) % others)
                 .map(offset -> regionStart + (home - regionStart + offset) % regionSize);
+    }
+
+    private int homeOf(int train) {
+        int home = 0;
+        for (int before = trainsOfDepots.getFirst(); before <= train; before += trainsOfDepots.get(home)) {
+            home++;
+        }
+        return home;
     }
 
     private static int number(String replica) {

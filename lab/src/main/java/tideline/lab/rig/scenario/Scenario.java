@@ -66,7 +66,7 @@ public record Scenario(
     public List<String> undisturbed() {
         Set<String> aimedAt = new HashSet<>();
         for (Step step : steps) {
-            if (step.action() != Action.SHAPE) {
+            if (step.action() != Action.SHAPE && step.action() != Action.SHARE) {
                 aimedAt.add(step.replica());
                 aimedAt.add(step.peer() == null ? step.replica() : step.peer());
             }

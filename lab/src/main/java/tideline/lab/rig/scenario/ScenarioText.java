@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tideline.lab.fleet.Shape;
 
 /** Reads a scenario file, whose language {@code scenarios/README.md} describes. */
@@ -34,7 +35,7 @@ public final class ScenarioText {
             Map.entry("java", ""));
 
     private static final Pattern STEP = Pattern.compile("at (?<at>\\S+) (?<action>[a-z]+) (?<replicas>\\S+)"
-            + "(?: and (?<peer>\\S+))?(?: to (?<rate>[\\d.]+)Mbit (?<trip>\\S+))?(?: over (?<over>\\S+))?");
+            + "(?: and (?<peer>\\S+))?(?: to (?<rate>[\\d.]+)Mbit(?: (?<trip>\\d\\S*))?)?(?: over (?<over>\\S+))?");
     private static final Pattern CHAOS = Pattern.compile("chaos from (\\S+) to (\\S+) every (\\S+)");
     private static final Pattern RANGE = Pattern.compile("([a-z]+-)(\\d+)\\.\\.(\\d+)");
     private static final Pattern DURATION = Pattern.compile("([\\d.]+)(ms|s|m)");
@@ -64,7 +65,7 @@ public final class ScenarioText {
     }
 
     private Scenario scenario(long seed) {
-        Layout layout = new Layout(number("depots"), number("trains"));
+        Layout layout = layout();
         List<Step> steps = new ArrayList<>();
         for (String line : timeline) {
             try {
@@ -90,6 +91,17 @@ public final class ScenarioText {
         return new Scenario(layout, load, watch, words("serve"), words("java"), List.copyOf(steps));
     }
 
+    /** The trains are one number, or one for each depot, as in {@code 39+2}. */
+    private Layout layout() {
+        List<Integer> trains = Stream.of(setting("trains").split("\\+", -1))
+                .map(Integer::valueOf)
+                .toList();
+        if (trains.size() > 1 && trains.size() != number("depots")) {
+            throw new IllegalArgumentException("give one number of trains, or one for each depot");
+        }
+        return trains.size() == 1 ? new Layout(number("depots"), trains.getFirst()) : new Layout(trains);
+    }
+
     private static List<Step> steps(String line, Layout layout, long seed) {
         Matcher chaos = CHAOS.matcher(line);
         if (chaos.matches()) {
@@ -107,13 +119,15 @@ public final class ScenarioText {
         }
         Shape shape = step.group("rate") == null
                 ? Shape.UNLIMITED
-                : new Shape(Double.parseDouble(step.group("rate")), (int) millis(step.group("trip")));
+                : new Shape(Double.parseDouble(step.group("rate")), (int)
+                        millis(Objects.requireNonNullElse(step.group("trip"), "0ms")));
         long at = millis(step.group("at"));
         long over = step.group("over") == null ? 0 : millis(step.group("over"));
         List<String> replicas = replicas(step.group("replicas"), layout);
+        List<String> group = action == Action.SHARE ? replicas : List.of();
         int gaps = Math.max(1, replicas.size() - 1);
         return IntStream.range(0, replicas.size())
-                .mapToObj(i -> new Step(at + over * i / gaps, action, replicas.get(i), peer, shape))
+                .mapToObj(i -> new Step(at + over * i / gaps, action, replicas.get(i), peer, shape, group))
                 .toList();
     }
 

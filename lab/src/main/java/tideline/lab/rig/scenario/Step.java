@@ -1,5 +1,6 @@
 package tideline.lab.rig.scenario;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.Shape;
 
@@ -7,16 +8,18 @@ import tideline.lab.fleet.Shape;
  * One action on one replica.
  *
  * @param peer narrows an action on links to the link with this peer
- * @param shape what {@link Action#SHAPE} sets
+ * @param shape what {@link Action#SHAPE} or {@link Action#SHARE} sets
+ * @param group all the replicas behind the link that {@link Action#SHARE} sets
  */
 public record Step(
         long atMillis,
         Action action,
         String replica,
         @Nullable String peer,
-        Shape shape) {
+        Shape shape,
+        List<String> group) {
     static Step of(long atMillis, Action action, String replica) {
-        return new Step(atMillis, action, replica, null, Shape.UNLIMITED);
+        return new Step(atMillis, action, replica, null, Shape.UNLIMITED, List.of());
     }
 
     /** Whether this step acts on the link between two replicas, in either order. */
@@ -25,6 +28,7 @@ public record Step(
     }
 
     private boolean isFrom(String from, String to) {
-        return replica.equals(from) && (peer == null || peer.equals(to));
+        boolean isLocal = action == Action.SHARE && group.contains(to);
+        return replica.equals(from) && !isLocal && (peer == null || peer.equals(to));
     }
 }

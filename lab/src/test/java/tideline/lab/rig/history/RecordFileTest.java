@@ -23,7 +23,7 @@ class RecordFileTest {
                     9,
                     10,
                     new Entry.Footprint(1, 2, 3),
-                    new Entry.Served(4, 5, 6),
+                    new Entry.Served(4, 2, 5, 6),
                     new Entry.Received(7, 8, 9, 10),
                     Map.of("depot-1", 1L),
                     Map.of()),

@@ -22,6 +22,7 @@ class ReturnTest {
 
     private static Sampled sample(long snapshots, long compacted) {
         Received received = new Received(0, 0, snapshots, compacted);
-        return new Sampled("train-1", 0, 0, new Footprint(0, 0, 0), new Served(0, 0, 0), received, Map.of(), Map.of());
+        return new Sampled(
+                "train-1", 0, 0, new Footprint(0, 0, 0), new Served(0, 0, 0, 0), received, Map.of(), Map.of());
     }
 }

@@ -1,4 +1,4 @@
-package tideline.server.net;
+package tideline.sync.host;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;

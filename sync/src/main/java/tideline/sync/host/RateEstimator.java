@@ -1,4 +1,4 @@
-package tideline.server.net;
+package tideline.sync.host;
 
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Fed on the socket's thread, and read on any.
  */
-final class RateEstimator {
+public final class RateEstimator {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A sample goes on until it has seen this much waiting or these many bytes, so an idle link keeps its estimate. */
@@ -51,21 +51,21 @@ final class RateEstimator {
     private volatile OptionalLong estimate = OptionalLong.empty();
 
     /** Empty until enough has arrived to tell. */
-    OptionalLong bytesPerSecond() {
+    public OptionalLong bytesPerSecond() {
         return estimate;
     }
 
-    void onRead(int byteCount) {
+    public void onRead(int byteCount) {
         intervalBytes += byteCount;
     }
 
     /** This end has stopped reading, so the link may be standing idle. */
-    void onPaused() {
+    public void onPaused() {
         interval = Interval.READING_PAUSED;
     }
 
     /** A read has emptied the socket. */
-    void onDrained(long nowNanos, boolean frameIsIncomplete) {
+    public void onDrained(long nowNanos, boolean frameIsIncomplete) {
         if (timedNanos == 0) {
             sampleStartNanos = interval == Interval.AWAITING_LINK ? intervalStartNanos : nowNanos;
         }
