@@ -9,7 +9,30 @@ import java.util.Locale;
 public enum Limit {
     REQUEST_LINE_BYTES(16 << 10, 414, "A request line may have %s bytes. Shorten it."),
     HEADER_BYTES(16 << 10, 431, "A request's headers may have %s bytes. Send fewer."),
-    HEADERS(100, 431, "A request may have %s headers. Send fewer.");
+    HEADERS(100, 431, "A request may have %s headers. Send fewer."),
+
+    ENTITY_TAGS(16, 400, "If-Match may list %s ETags. Send fewer."),
+    CONDITIONAL_RECORD_BYTES(
+            32 << 20,
+            413,
+            "The records that one request puts conditions on may hold %s bytes, with 80 more for each field."
+                    + " Split the request, or leave out the condition."),
+
+    QUERY_BYTES(72 << 10, 413, "A query may have %s bytes. Split it."),
+    QUERY_DEPTH(64, 400, "JSON in a query may be nested %s deep. Flatten it."),
+    QUERY_CONDITIONS(256, 400, "A selector may have %s conditions. Use $in for a list of values."),
+    PATH_PARTS(64, 400, "A field's path may have %s parts. Shorten it."),
+    SORT_FIELDS(8, 400, "A query may sort by %s fields. Sort by fewer."),
+    BOOKMARK_VALUE_BYTES(
+            4 << 10,
+            409,
+            "A bookmark holds sort values of up to %s bytes. This one only names its record, which has since"
+                    + " changed. Start again from the first page."),
+
+    READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
+    WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
+    FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
+    LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later.");
 
     private final int max;
     private final int status;

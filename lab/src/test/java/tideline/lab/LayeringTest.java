@@ -59,6 +59,13 @@ class LayeringTest {
             .mayNotBeAccessedByAnyLayer();
 
     @ArchTest
+    static final ArchRule onlyTheBudgetDividesTheHeap = noClasses()
+            .that()
+            .resideOutsideOfPackages("tideline.budget..", "tideline.lab..")
+            .should()
+            .callMethod(Runtime.class, "maxMemory");
+
+    @ArchTest
     static final ArchRule theProtocolIsHandedItsDiskAndNetwork = noClasses()
             .that()
             .resideInAnyPackage("tideline.clock..", "tideline.sync..")

@@ -1,10 +1,7 @@
 package tideline.query;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import tideline.record.Field;
 import tideline.record.Merged;
 
 /** What a selector looks at: a record's body, or as much of it as an index entry has. */
@@ -12,16 +9,9 @@ public interface Document {
     /** See {@link FieldPath#valuesIn}. */
     List<Value> at(FieldPath path);
 
-    /** Keeps only the fields that will be asked about, since the rest of a record may be larger than the heap. */
+    /** @param fields all the top-level fields that will be asked about */
     static Document of(Merged record, Set<String> fields) {
-        Map<String, byte[]> kept = new HashMap<>();
-        for (var body = record.body().iterator(); kept.size() < fields.size() && body.hasNext(); ) {
-            Field field = body.next();
-            if (fields.contains(field.name())) {
-                kept.put(field.name(), field.json());
-            }
-        }
-        return path -> path.valuesIn(kept.get(path.field()));
+        return new RecordDocument(record, fields, () -> {});
     }
 
     /** The one value that a record sorts by. A path that leads to several sorts as an array of them. */

@@ -5,16 +5,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.Limit;
 
 /** A dotted path into a record's body, such as {@code site.line}. A dot that is part of a name is written {@code \.}. */
 public record FieldPath(List<String> names) {
-    private static final int MAX_NAMES = 64;
     private static final Pattern SEPARATOR = Pattern.compile("(?<!\\\\)\\.");
     private static final Pattern POSITION = Pattern.compile("0|[1-9][0-9]{0,8}");
 
     static FieldPath parse(String text, InputNode where) {
-        String[] names = SEPARATOR.split(text, MAX_NAMES + 1);
-        where.require(names.length <= MAX_NAMES, "a path may have at most 64 parts.");
+        String[] names = SEPARATOR.split(text, Limit.PATH_PARTS.max() + 1);
+        where.requireWithin(Limit.PATH_PARTS, names.length);
         return new FieldPath(
                 Arrays.stream(names).map(name -> name.replace("\\.", ".")).toList());
     }
@@ -29,11 +29,15 @@ public record FieldPath(List<String> names) {
      * array, where, as in MongoDB, it goes on into each object, and a number picks an element.
      */
     public List<Value> valuesIn(byte @Nullable [] field) {
-        if (field == null || names.size() == 1) {
-            return List.of(field == null ? Value.MISSING : Value.parse(field));
+        return valuesIn(field == null ? Value.MISSING : Value.parse(field));
+    }
+
+    List<Value> valuesIn(Value field) {
+        if (names.size() == 1) {
+            return List.of(field);
         }
         List<Value> found = new ArrayList<>();
-        follow(Value.parse(field), 1, found);
+        follow(field, 1, found);
         return found;
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import tideline.budget.Limit;
 
 /**
  * A part of a client's JSON that knows where it lies, so that a complaint about it can say so.
@@ -18,8 +19,6 @@ import java.util.Map;
  */
 public record InputNode(
         String place, String name, JsonToken token, String text, Value value, List<InputNode> children) {
-    private static final int MAX_TOKENS = 25_000;
-    private static final int MAX_DEPTH = 64;
     private static final int MAX_PLACE_CHARS = 256;
 
     /** @param what names the whole in a complaint */
@@ -28,7 +27,7 @@ public record InputNode(
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new BadQueryException(what, "send a JSON object, in braces.");
             }
-            InputNode whole = read(parser, "", "", new int[] {MAX_TOKENS});
+            InputNode whole = read(parser, "", "");
             if (parser.nextToken() != null) {
                 throw new BadQueryException(what, "something follows the JSON object. Send just the one.");
             }
@@ -83,16 +82,23 @@ public record InputNode(
         }
     }
 
-    private static InputNode read(JsonParser json, String fullPlace, String name, int[] tokensLeft) throws IOException {
+    /** For a limit whose status is 400, so that the complaint can name the place too. */
+    public void requireWithin(Limit limit, long amount) {
+        if (amount > limit.max()) {
+            throw wrong(limit.explanation());
+        }
+    }
+
+    private static InputNode read(JsonParser json, String fullPlace, String name) throws IOException {
         String place = fullPlace.substring(0, Math.min(fullPlace.length(), MAX_PLACE_CHARS));
-        if (--tokensLeft[0] < 0 || json.getParsingContext().getNestingDepth() > MAX_DEPTH) {
-            throw new BadQueryException(place, "use at most 25,000 values in all, nested at most 64 deep.");
+        if (json.getParsingContext().getNestingDepth() > Limit.QUERY_DEPTH.max()) {
+            throw new BadQueryException(place, Limit.QUERY_DEPTH.explanation());
         }
         JsonToken token = json.currentToken();
         List<InputNode> children = new ArrayList<>();
         if (token == JsonToken.START_ARRAY) {
             while (json.nextToken() != JsonToken.END_ARRAY) {
-                children.add(read(json, place + "[" + children.size() + "]", "", tokensLeft));
+                children.add(read(json, place + "[" + children.size() + "]", ""));
             }
             Value array =
                     new Value.Array(children.stream().map(InputNode::value).toList());
@@ -102,7 +108,7 @@ public record InputNode(
             Map<String, Value> members = new LinkedHashMap<>();
             while (json.nextFieldName() instanceof String member) {
                 json.nextToken();
-                InputNode child = read(json, place.isEmpty() ? member : place + "." + member, member, tokensLeft);
+                InputNode child = read(json, place.isEmpty() ? member : place + "." + member, member);
                 child.require(members.put(member, child.value) == null, "this comes twice. Give it once.");
                 children.add(child);
             }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.Limit;
 import tideline.record.Key;
 
 /**
@@ -24,17 +25,16 @@ public record Query(
         Sort sort,
         @Nullable Projection projection,
         int limit,
-        @Nullable SortKey after,
+        @Nullable Bookmark after,
         boolean count) {
 
     private static final List<String> MEMBERS =
             List.of("collection", "selector", "sort", "fields", "limit", "bookmark", "count");
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 10_000;
-    private static final int MAX_SORT_FIELDS = 8;
 
-    /** Each of these fields of one record is in memory at once, and may be a megabyte. */
-    private static final int MAX_FIELDS_READ = 32;
+    /** The most that a sort value can be. */
+    private static final int MAX_FIELD_BYTES = 1 << 20;
 
     /**
      * A member that is null counts as left out.
@@ -65,8 +65,15 @@ public record Query(
                 given.get("limit") instanceof InputNode node ? limit(node) : DEFAULT_LIMIT,
                 given.get("bookmark") instanceof InputNode node ? bookmark(node, sort) : null,
                 given.get("count") instanceof InputNode node && node.truth());
-        whole.require(query.fieldsRead().size() <= MAX_FIELDS_READ, "select and sort by at most 32 top-level fields.");
+        whole.requireWithin(Limit.QUERY_CONDITIONS, query.selector().paths().count());
         return query;
+    }
+
+    /** The most that its search keeps on the heap between one record and the next. */
+    public long searchBytes() {
+        long afterBytes =
+                after != null && after.isHashed() ? (long) sort.fields().size() * MAX_FIELD_BYTES : 0;
+        return count ? 0 : afterBytes + TopKeys.mostBytes(sort, limit);
     }
 
     /** The top-level fields that the selector and the sort look at. */
@@ -83,7 +90,7 @@ public record Query(
     }
 
     private static List<Sort.By> sortFields(InputNode list) {
-        list.require(list.elements().size() <= MAX_SORT_FIELDS, "sort by at most 8 fields.");
+        list.requireWithin(Limit.SORT_FIELDS, list.elements().size());
         return list.elements().stream().map(Query::sortField).toList();
     }
 
@@ -106,9 +113,9 @@ public record Query(
         return limit;
     }
 
-    private static SortKey bookmark(InputNode node, Sort sort) {
-        if (SortKey.fromBookmark(node.string(), sort.fields().size()) instanceof SortKey key) {
-            return key;
+    private static Bookmark bookmark(InputNode node, Sort sort) {
+        if (Bookmark.parse(node.string(), sort.fields().size()) instanceof Bookmark bookmark) {
+            return bookmark;
         }
         throw node.wrong("give the bookmark of the page before, with the same sort.");
     }

@@ -15,14 +15,16 @@ import tideline.store.View;
  */
 public final class Search {
     /** @param bookmark null at the end */
-    public record Page(List<String> ids, @Nullable SortKey bookmark) {}
+    public record Page(List<String> ids, @Nullable Bookmark bookmark) {}
 
     private final Query query;
     private final View view;
     private final Candidates candidates;
+    private final ViewSource views;
     private final Set<String> fieldsRead;
 
-    public Search(Query query, View view, Candidates candidates) {
+    public Search(Query query, View view, Candidates candidates, ViewSource views) {
+        this.views = views;
         this.query = query;
         this.view = view;
         this.candidates = candidates;
@@ -36,14 +38,25 @@ public final class Search {
     }
 
     public Page page() {
-        var top = new TopKeys(query.sort(), query.after(), query.limit(), this::readKey);
+        SortKey after = query.after() instanceof Bookmark bookmark ? bookmark.resolve(this::readKey) : null;
+        var top = new TopKeys(query.sort(), after, query.limit(), this::readAgain);
         candidates.visitBest(top, new Matches(top::offer));
         return new Page(top.ids(), top.bookmark());
     }
 
-    private SortKey readKey(SortKey known) {
-        Merged record = Objects.requireNonNull(view.get(new Key(query.collection(), known.idText())));
-        return query.sort().keyOf(Document.of(record, fieldsRead), known.idText());
+    /** Another key is being compared with it, whole, and that may be megabytes. */
+    private SortKey readAgain(SortKey known) {
+        return views.withoutPausing(() -> Objects.requireNonNull(readKey(known.idText())));
+    }
+
+    private @Nullable SortKey readKey(String id) {
+        return view.get(new Key(query.collection(), id)) instanceof Merged record
+                ? query.sort().keyOf(documentOf(record), id)
+                : null;
+    }
+
+    private Document documentOf(Merged record) {
+        return new RecordDocument(record, fieldsRead, views::requireWanted);
     }
 
     private final class Matches implements Candidates.Visitor {
@@ -55,7 +68,7 @@ public final class Search {
 
         @Override
         public void check(Merged record) {
-            Document document = Document.of(record, fieldsRead);
+            Document document = documentOf(record);
             if (query.selector().matches(document)) {
                 found.accept(query.sort().keyOf(document, record.key().id()));
             }

@@ -6,6 +6,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
 
 /**
  * The first keys after a bookmark, out of any number that are offered in any order. A sort value may be a megabyte, so
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class TopKeys {
     /** More than an index keeps of a value, so that an entry and a {@link #cutoff} can be compared as they are. */
     private static final int KEPT_BYTES = 256;
+
+    /** The objects around each key. */
+    private static final int OVERHEAD_BYTES = 100;
 
     private final Sort sort;
     private final @Nullable SortKey after;
@@ -31,6 +35,11 @@ public final class TopKeys {
         this.after = after;
         this.maxCount = maxCount;
         this.readWhole = readWhole;
+    }
+
+    static long mostBytes(Sort sort, int maxCount) {
+        return (long) maxCount
+                * (OVERHEAD_BYTES + Key.MAX_ID_BYTES + sort.fields().size() * (KEPT_BYTES + 24L));
     }
 
     /** The bookmark, exclusive. */
@@ -52,6 +61,7 @@ public final class TopKeys {
         if (wants(key)) {
             lastOffered = key;
             kept.add(cutShort(key));
+            lastOffered = null;
             if (kept.size() > maxCount) {
                 firstDropped = kept.removeLast();
             }
@@ -64,8 +74,8 @@ public final class TopKeys {
 
     /** Where the next page starts, or null if there is none. */
     @Nullable
-    SortKey bookmark() {
-        return firstDropped == null ? null : whole(kept.getLast());
+    Bookmark bookmark() {
+        return firstDropped == null ? null : Bookmark.at(whole(kept.getLast()));
     }
 
     private int compare(SortKey one, SortKey other) {

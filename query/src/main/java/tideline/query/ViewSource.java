@@ -1,5 +1,6 @@
 package tideline.query;
 
+import java.util.function.Supplier;
 import tideline.store.View;
 
 /** Where a read gets its instant of the store, and how it shares the machine with other reads. */
@@ -12,4 +13,10 @@ public interface ViewSource {
 
     /** Lets work that reads no records be paused or ended too, once a view has been {@link #paced}. */
     void checkpoint();
+
+    /** Ends the read if it is no longer wanted, and never pauses. For long work on one record. */
+    void requireWanted();
+
+    /** For reading a record while holding what is too large for a paused read to keep. */
+    <T> T withoutPausing(Supplier<T> work);
 }

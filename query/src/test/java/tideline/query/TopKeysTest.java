@@ -44,6 +44,6 @@ class TopKeysTest {
 
         List<SortKey> expected = keys.stream().sorted(SORT).limit(limit).toList();
         assertEquals(expected.stream().map(SortKey::idText).toList(), top.ids(), "seed " + seed);
-        assertEquals(expected.getLast().toBookmark(), top.bookmark().toBookmark(), "seed " + seed);
+        assertEquals(Bookmark.at(expected.getLast()).text(), top.bookmark().text(), "seed " + seed);
     }
 }

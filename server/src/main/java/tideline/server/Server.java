@@ -15,6 +15,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.budget.DiskBudget;
+import tideline.budget.DiskShare;
+import tideline.budget.HeapShare;
+import tideline.budget.Limit;
 import tideline.clock.ClockMap;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
@@ -47,18 +51,13 @@ import tideline.sync.host.Network;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final Duration GRACE = Duration.ofSeconds(3);
-    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-    /** A connection whose client has stalled holds up to about a quarter of its share here in buffers. */
-    private static final int MAX_CLIENT_CONNECTIONS = Math.clamp(HEAP_BYTES / (512 * 1024), 64, 4096);
+    /** A connection with the longest head and a stalled body holds about 70 KiB. Writes find one beside all reads. */
+    private static final int MAX_CLIENT_CONNECTIONS =
+            Math.clamp(HeapShare.CONNECTIONS.bytes() / (70 << 10), Limit.READS.max() + 200, 4096);
 
-    /** On its way into the log a body takes up to about twenty times its size, if all of its fields are tiny. */
-    private static final long BODY_BUDGET_BYTES = HEAP_BYTES / 64;
-
-    /** For bodies, and as much again for answers. The two are apart so that no reader can hold up a write. */
-    private static final long SPOOL_MEMORY_BYTES = HEAP_BYTES / 64;
-
-    private static final long SPOOL_DISK_BYTES = 2L << 30;
+    /** On its way into the log a body takes up to about this many times its size, if all of its fields are tiny. */
+    private static final int EDIT_BYTES_PER_BODY_BYTE = 9;
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final ThreadedLoop loop = new ThreadedLoop(failure::complete);
@@ -112,7 +111,8 @@ public final class Server implements AutoCloseable {
                 new Host(loop, links, guard.revocations(), random, event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
         onlyInQuarantine = stored.onlyInQuarantine();
-        node = new Node(replica, loop, stored.storage());
+        DiskBudget disk = DiskBudget.of(config.data());
+        node = new Node(replica, loop, stored.storage(), disk);
         if (config.replica().role() == Role.TRAIN) {
             resources.add(HeapTrimmer.start(
                     () -> Set.of(State.CATCHING_UP, State.RESTORING).contains(replica.state())));
@@ -125,11 +125,17 @@ public final class Server implements AutoCloseable {
         Storage storage = stored.storage();
         QueryEngine queries = resources.add(new QueryEngine(
                 folder.indexes(), storage.store(), storage.log(), storage.lineage(), this::isCatchingUp));
-        var api = new Api(node, queries, runs, guard::tokens, new Metrics(this::vitals), newSpoolSpace());
+        var answers = new SpoolSpace(config.data(), HeapShare.ANSWER_SPOOLS.bytes(), disk, DiskShare.ANSWER_SPOOLS);
+        var bodies = new SpoolSpace(config.data(), HeapShare.BODY_SPOOLS.bytes(), disk, DiskShare.BODY_SPOOLS);
+        // Bodies do not give way, since they are writes themselves.
+        disk.register(answers);
+        disk.register(stored.store()::dropPreparedSnapshots);
+        disk.register(node::holdsTransfers);
+        var api = new Api(node, queries, runs, guard::tokens, new Metrics(this::vitals), answers);
         http = new HttpService(
                 new CrossOrigin(api, guard.origins()),
                 MAX_CLIENT_CONNECTIONS,
-                new BodyBudget(newSpoolSpace(), BODY_BUDGET_BYTES));
+                new BodyBudget(bodies, HeapShare.EDITS.bytes() / EDIT_BYTES_PER_BODY_BYTE));
         Sockets sockets = resources.add(Sockets.forClients());
         clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));
         Address listen = isolated ? null : config.listen();
@@ -186,10 +192,6 @@ public final class Server implements AutoCloseable {
 
     private boolean isCatchingUp() {
         return replica.state() == State.CATCHING_UP || replica.state() == State.RESTORING;
-    }
-
-    private SpoolSpace newSpoolSpace() {
-        return new SpoolSpace(config.data(), SPOOL_MEMORY_BYTES, SPOOL_DISK_BYTES);
     }
 
     private void openDoors() {

@@ -29,7 +29,8 @@ import tideline.sync.host.Host;
  *
  * @param onlyInQuarantine writes of which this disk's only copy is in a store that was set aside
  */
-record StoredReplica(Replica replica, Storage storage, List<ClockMap> onlyInQuarantine) implements AutoCloseable {
+record StoredReplica(Replica replica, Storage storage, RocksStore store, List<ClockMap> onlyInQuarantine)
+        implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
     /** Enough to repair the log and then set aside both parts. A disk that needs more spoils what it is given. */
@@ -88,7 +89,10 @@ record StoredReplica(Replica replica, Storage storage, List<ClockMap> onlyInQuar
             }
             var storage = new Storage(disk, lineage, log, store, quarantine.logs());
             var stored = new StoredReplica(
-                    Replica.open(settingsFor(config, folder), host, storage), storage, quarantine.onlyInStores());
+                    Replica.open(settingsFor(config, folder), host, storage),
+                    storage,
+                    store,
+                    quarantine.onlyInStores());
             opened.keepOpen();
             return stored;
         }

@@ -1,5 +1,6 @@
 package tideline.store;
 
+import tideline.budget.HeapShare;
 import tideline.store.work.Workers;
 
 /**
@@ -16,8 +17,14 @@ record Budget(long flushBytes, long backlogBytes, int pageBytes) {
     private static final long FIXED_BYTES = 208 * MIB;
 
     static Budget forHeap(long heapBytes) {
-        long backlogBytes = Math.clamp(Math.min(heapBytes / 5, (heapBytes - FIXED_BYTES) / 4), 8 * MIB, 768 * MIB);
+        long backlogBytes = Math.clamp(
+                Math.min(HeapShare.RUNS.bytesOf(heapBytes) / 2, (heapBytes - FIXED_BYTES) / 4), 8 * MIB, 768 * MIB);
         return new Budget(Math.min(Math.min(heapBytes / 24, backlogBytes / 4), 48 * MIB), backlogBytes, 4 << 20);
+    }
+
+    /** For the records that are read or written most. */
+    long cacheBytes() {
+        return Math.min(flushBytes * 3 / 2, HeapShare.CACHES.bytes());
     }
 
     /**

@@ -37,6 +37,14 @@ final class Preparation implements AutoCloseable {
         }
     }
 
+    boolean giveWay() {
+        boolean holdsAny = preparer.giveWay();
+        if (holdsAny) {
+            request();
+        }
+        return holdsAny;
+    }
+
     @Override
     public void close() {
         preparer.cancel();

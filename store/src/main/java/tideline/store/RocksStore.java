@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.HeapShare;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -51,8 +52,8 @@ public final class RocksStore implements Store {
         this.budget = budget;
         this.preparedFolder = folder.resolve("prepared");
         this.workers = new Workers("store", budget.foldThreads());
-        this.hot = new HotRecords(budget.flushBytes() / 2);
-        this.standings = new Standings(lineage, budget.flushBytes());
+        this.hot = new HotRecords(budget.cacheBytes() / 3);
+        this.standings = new Standings(lineage, budget.cacheBytes() * 2 / 3);
         this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
@@ -63,8 +64,7 @@ public final class RocksStore implements Store {
 
     /** Opens the store in a folder, or makes an empty one there. */
     public static RocksStore open(Path folder, Lineage lineage) {
-        return new RocksStore(
-                folder, lineage, Budget.forHeap(Runtime.getRuntime().maxMemory()));
+        return new RocksStore(folder, lineage, Budget.forHeap(HeapShare.heapBytes()));
     }
 
     @Override
@@ -121,8 +121,7 @@ public final class RocksStore implements Store {
         } catch (DiskFullException _) {
             // Room for all that local writes may pile up, and for the remote ones that were waiting behind them.
             // No client or peer is being served yet, so what is usually kept back for them can be used too.
-            tiers.flushWhileAbove(
-                    Math.max(3 * budget.backlogBytes(), Runtime.getRuntime().maxMemory() * 3 / 5));
+            tiers.flushWhileAbove(Math.max(3 * budget.backlogBytes(), HeapShare.heapBytes() * 3 / 5));
         }
         show(blocks);
     }
@@ -204,6 +203,11 @@ public final class RocksStore implements Store {
     /** Keeps snapshots prepared from now on, in the background. Call it once, before anything is applied. */
     public void prepareSnapshots(PreparationPolicy policy) {
         preparation = new Preparation(preparedFolder, lineage, tiers, policy, System.currentTimeMillis()).start();
+    }
+
+    /** Starts to delete the prepared snapshots, since the disk is full. Returns whether there are any. */
+    public boolean dropPreparedSnapshots() {
+        return preparation instanceof Preparation started && started.giveWay();
     }
 
     /** As {@link #prepareSnapshots}, for a caller that has its own idea of the time, and takes the steps itself. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.HeapShare;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -50,7 +51,7 @@ public final class Standings {
     private static final int KEYS_TO_A_READER = 100;
 
     /** Each may take some tens of megabytes for a record of very many fields. */
-    private static final int MOST_READERS = Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 20), 1, 8);
+    private static final int MOST_READERS = Math.clamp(HeapShare.REPLACED.bytes() / (30 << 20), 1, 8);
 
     /** Entries of this size take longer to merge again than their standing does to keep. */
     private static final int COSTLY_BYTES = 2 << 10;

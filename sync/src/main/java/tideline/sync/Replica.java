@@ -141,6 +141,11 @@ public final class Replica {
         return links.isHeldByPeer(writes);
     }
 
+    /** Whether snapshots on their way in or out are on the disk. They are dropped once a write has found it full. */
+    public boolean holdsTransfers() {
+        return !sink.installation().hasNothingStaged() || !source.snapshots().isEmpty();
+    }
+
     /** From any thread. */
     public State state() {
         return standing.state();

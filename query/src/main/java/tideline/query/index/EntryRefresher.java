@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.HeapShare;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.store.View;
@@ -23,7 +24,7 @@ record EntryRefresher(List<Index> indexes, Checkpoint progress, IndexFiles files
 
     /** Each may meet a huge record, so a small heap gets one. */
     private static final int MAX_THREADS =
-            Math.clamp(Runtime.getRuntime().maxMemory() / (512 << 20), 1, Math.max(1, Workers.CORES - 1));
+            Math.clamp(HeapShare.INDEXES.bytes() / (50 << 20), 1, Math.max(1, Workers.CORES - 1));
 
     /** @param records see {@link LogFollower.Changes} */
     void refresh(Map<Key, BitSet> records) {

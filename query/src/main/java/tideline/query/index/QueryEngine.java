@@ -62,7 +62,7 @@ public final class QueryEngine implements AutoCloseable {
                 if (indexed != null) {
                     View view = views.paced(indexed.view());
                     T found = searching.apply(new Search(
-                            query, view, new IndexScan(query, plan, indexed.cursor(), view, views::checkpoint)));
+                            query, view, new IndexScan(query, plan, indexed.cursor(), view, views::checkpoint), views));
                     indexed.cursor().close();
                     output.write(new Result<>(found, plan.index().definition().name()), view);
                     return;
@@ -73,7 +73,8 @@ public final class QueryEngine implements AutoCloseable {
         }
         try (View view = views.paced(views.open())) {
             output.write(
-                    new Result<>(searching.apply(new Search(query, view, new CollectionScan(query, view))), null),
+                    new Result<>(
+                            searching.apply(new Search(query, view, new CollectionScan(query, view), views)), null),
                     view);
         }
     }

@@ -2,6 +2,7 @@ package tideline.record.merge;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.HeapShare;
 import tideline.clock.Horizon;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -16,7 +17,7 @@ public final class LargeRecord implements StoredRecord {
     public static final int THRESHOLD_BYTES = 512 << 10;
 
     /** A few dozen threads may each have a window. */
-    private static final long WINDOW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 160, 1 << 20, 64 << 20);
+    private static final long WINDOW_BYTES = Math.clamp(HeapShare.RUNS.bytes() / 64, 1 << 20, 64 << 20);
 
     private static final int QUICK_PASSES = 4;
 

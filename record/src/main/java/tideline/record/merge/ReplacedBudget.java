@@ -1,6 +1,7 @@
 package tideline.record.merge;
 
 import java.util.concurrent.atomic.AtomicLong;
+import tideline.budget.HeapShare;
 
 /**
  * Bounds the memory that one commit takes to say what it replaces. A request's size says nothing about that: a delete
@@ -10,7 +11,7 @@ final class ReplacedBudget {
     private static final int TAG_BYTES = 64;
     private static final int NAME_BYTES = 48;
 
-    private final AtomicLong leftBytes = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
+    private final AtomicLong leftBytes = new AtomicLong(HeapShare.REPLACED.bytes());
 
     void spendOnTag() {
         spend(TAG_BYTES);

@@ -11,12 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import tideline.budget.Limit;
 import tideline.query.BadQueryException;
 import tideline.query.index.QueryEngine;
 import tideline.record.DiskFullException;
 import tideline.record.Op;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
+import tideline.server.http.Quota;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.server.http.SpoolSpace;
@@ -30,11 +32,13 @@ public final class Api implements Handler {
     static final String STATE_HEADER = "Tideline-State";
 
     private static final String WAIT = "wait_for&timeout";
+    private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
     private final Node node;
     private final Supplier<Tokens> tokens;
     private final Metrics metrics;
     private final Reads reads;
+    private final Quota readsUnderWay = new Quota(Limit.READS);
     private final List<Route> routes;
 
     public Api(Node node, QueryEngine engine, Runs runs, Supplier<Tokens> tokens, Metrics metrics, SpoolSpace spools) {
@@ -45,7 +49,7 @@ public final class Api implements Handler {
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
         this.reads = new Reads(node, scheduler);
         var queries = new Queries(node, reads, engine, scheduler);
-        var writes = new Writes(node, metrics.latencies());
+        var writes = new Writes(node, new PreconditionCost(store, scheduler), metrics.latencies());
         var indexes = new IndexDefinitions(engine, writes);
         var changes = new Changes(node, runs, spools);
         var backups = new Backups(node);
@@ -88,6 +92,9 @@ public final class Api implements Handler {
         if (route.access() != PUBLIC) {
             authorisation.require();
             route.requireKnownParameters(call);
+        }
+        if (route.isRead() && !isReport(route)) {
+            request.join(readsUnderWay);
         }
         Response response = answer(route, call);
         // A write has been saved by now, and a 401 would say that it had not.
@@ -141,6 +148,11 @@ public final class Api implements Handler {
         }
         node.fail(failure);
         return Problem.unavailable("The store is damaged, and is being rebuilt. Try again, or try another replica.");
+    }
+
+    /** An operator must be able to see what is wrong with a replica that is refusing reads. */
+    private static boolean isReport(Route route) {
+        return route.access() == PUBLIC || REPORTS.contains(route.path());
     }
 
     private Route.Action afterWaiting(Route.Action action) {

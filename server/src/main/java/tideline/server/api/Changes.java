@@ -5,18 +5,18 @@ import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.Limit;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.log.Extent;
 import tideline.server.http.Problem;
+import tideline.server.http.Quota;
 import tideline.server.http.Response;
 import tideline.server.http.SpoolSpace;
 import tideline.server.http.SpooledOutput;
 
 /** The change feed's call, and what its subscribers share. Each has a {@link Subscription}. */
 final class Changes {
-    private static final int MAX_FEEDS = 256;
-
     /** Half of the carrier threads, so that writes always find one. */
     private static final int MAX_DECODING = 2;
 
@@ -54,7 +54,7 @@ final class Changes {
     private final Node node;
     private final Runs runs;
     private final SpoolSpace spools;
-    private final Semaphore feeds = new Semaphore(MAX_FEEDS);
+    private final Quota feeds = new Quota(Limit.FEEDS);
     private final Semaphore decoders = new Semaphore(MAX_DECODING, true);
     private ClockMap countedAtOldest = ClockMap.EMPTY;
     private long installed;
@@ -68,14 +68,10 @@ final class Changes {
     Response follow(Call call) {
         String collection = call.collectionFilter();
         Cursor start = start(call);
+        call.request().join(feeds);
         Response response = Response.of(200, "text/event-stream", out -> {
-            if (!feeds.tryAcquire()) {
-                throw Problem.unavailable("This replica serves " + MAX_FEEDS + " feeds at once. Try later.");
-            }
             try (var events = SpooledOutput.streaming(spools, call.request(), out)) {
                 new Subscription(node, this, call.request(), collection, events).follow(start);
-            } finally {
-                feeds.release();
             }
         });
         return response.header("Cache-Control", "no-store");

@@ -6,7 +6,9 @@ import static tideline.server.http.Problem.badRequest;
 import static tideline.server.http.Problem.quote;
 
 import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.Limit;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.query.index.IndexDefinition;
@@ -79,13 +81,18 @@ final class Inputs {
         return switch (ifMatch) {
             case null -> Precondition.NONE;
             case "*" -> new Precondition.Present();
-            // The quotes are easily lost in a shell, or in a batch line's own.
-            default ->
-                new Precondition.Unchanged(Arrays.stream(ifMatch.split(",", -1))
-                        .map(String::strip)
-                        .map(entityTag -> entityTag.endsWith("\"") ? entityTag : '"' + entityTag + '"')
-                        .collect(toUnmodifiableSet()));
+            default -> new Precondition.Unchanged(entityTags(ifMatch));
         };
+    }
+
+    /** The quotes are easily lost in a shell, or in a batch line's own, so they may be left out. */
+    private static Set<String> entityTags(String list) {
+        String[] parts = list.split(",", Limit.ENTITY_TAGS.max() + 1);
+        Limit.ENTITY_TAGS.require(parts.length);
+        return Arrays.stream(parts)
+                .map(String::strip)
+                .map(entityTag -> entityTag.endsWith("\"") ? entityTag : '"' + entityTag + '"')
+                .collect(toUnmodifiableSet());
     }
 
     /** JSON can escape half of a surrogate pair, which has no form in UTF-8. */

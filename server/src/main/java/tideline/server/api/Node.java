@@ -11,9 +11,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.DiskBudget;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.server.http.Request;
@@ -32,13 +34,15 @@ public final class Node {
     private final Replica replica;
     private final ThreadedLoop loop;
     private final Storage storage;
+    private final DiskBudget disk;
     private final Set<Runnable> cancellers = ConcurrentHashMap.newKeySet();
     private volatile boolean stopping;
 
-    public Node(Replica replica, ThreadedLoop loop, Storage storage) {
+    public Node(Replica replica, ThreadedLoop loop, Storage storage, DiskBudget disk) {
         this.replica = replica;
         this.loop = loop;
         this.storage = storage;
+        this.disk = disk;
     }
 
     /** Cuts short every wait and feed, so that a shutdown need not sit them out. Writes still finish. */
@@ -49,6 +53,15 @@ public final class Node {
     /** Lets go of the requests that the loop, now halted, will never answer. */
     public void endShutdown() {
         cancellers.forEach(Runnable::run);
+    }
+
+    /** See {@link Replica#holdsTransfers}. */
+    public boolean holdsTransfers() {
+        try {
+            return ask(replica::holdsTransfers);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Stops the replica, as if its own work had met the failure. */
@@ -80,26 +93,34 @@ public final class Node {
 
     /** Waits for as long as it takes: under overload a write is late, never refused. */
     WriteOutcome write(List<Edit> edits) throws IOException {
-        var outcome = new CompletableFuture<WriteOutcome>();
-        loop.execute(() -> replica.write(edits, outcome::complete));
-        return await(outcome);
+        return disk.makingRoom(
+                () -> {
+                    var outcome = new CompletableFuture<WriteOutcome>();
+                    loop.execute(() -> replica.write(edits, outcome::complete));
+                    return await(outcome);
+                },
+                WriteOutcome.DiskFull.class::isInstance);
     }
 
     boolean awaitReadable(Tag tag, Duration timeout, Request request) throws IOException {
         return replica.readable().headTick(tag.clock()) >= tag.tick()
-                || awaitCondition(then -> replica.whenReadable(tag, then), timeout, request);
+                || awaitCondition(then -> replica.whenReadable(tag, then), timeout, request::clientHasGone);
     }
 
     boolean awaitCurrent(Duration timeout, Request request) throws IOException {
-        return state() == State.CURRENT || awaitCondition(replica::whenCurrent, timeout, request);
+        return state() == State.CURRENT || awaitCondition(replica::whenCurrent, timeout, request::clientHasGone);
     }
 
+    /** A saved write cannot be refused, so no limit counts these. They stop waiting when connections run out. */
     boolean awaitOnPeer(Tag tag, Duration timeout, Request request) throws IOException {
-        return awaitCondition(then -> replica.whenOnPeer(tag, then), timeout, request);
+        return awaitCondition(
+                then -> replica.whenOnPeer(tag, then),
+                timeout,
+                () -> request.clientHasGone() || request.isConnectionWanted());
     }
 
     /** @param watch is given what to run once the condition holds, and returns what cancels that */
-    private boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, Request request)
+    private boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, BooleanSupplier givesUp)
             throws IOException {
         var met = new CompletableFuture<Boolean>();
         var cancel = new CompletableFuture<Runnable>();
@@ -109,7 +130,7 @@ public final class Node {
             if (poll(met, Math.min(left, RECHECK_NANOS)) != null) {
                 return true;
             }
-            if (stopping || loop.isHalted() || request.clientHasGone()) {
+            if (stopping || loop.isHalted() || givesUp.getAsBoolean()) {
                 break;
             }
         }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
@@ -38,15 +39,15 @@ final class PacedView implements View {
         }
     }
 
-    /** Only a few of these reads run at once, so each can take a wide record in fewer, larger passes than the store does. */
-    private static final long WINDOW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 24, 1 << 20, 64 << 20);
-
     private final View view;
     private final Pace pace;
+    private final long windowBytes;
     private final List<RecordCursor> open = new ArrayList<>();
+    private boolean mayPause = true;
 
-    /** Takes over the view. */
-    PacedView(View view, Pace pace) {
+    /** Takes over the view. Few reads run at once, so each can have a larger window on a wide record than the store does. */
+    PacedView(View view, Pace pace, long windowBytes) {
+        this.windowBytes = windowBytes;
         this.view = view;
         this.pace = pace;
     }
@@ -89,11 +90,20 @@ final class PacedView implements View {
                         large.sources().stream()
                                 .<EntrySource>map(InterruptibleSource::new)
                                 .toList(),
-                        WINDOW_BYTES)
+                        windowBytes)
                 : record;
     }
 
-    private void requireWanted() {
+    <T> T withoutPausing(Supplier<T> work) {
+        mayPause = false;
+        try {
+            return work.get();
+        } finally {
+            mayPause = true;
+        }
+    }
+
+    void requireWanted() {
         try {
             pace.requireWanted();
         } catch (IOException e) {
@@ -104,7 +114,9 @@ final class PacedView implements View {
     void pauseIfDue() {
         try {
             pace.requireWanted();
-            pace.pauseIfDue(() -> open.forEach(RecordCursor::suspend));
+            if (mayPause) {
+                pace.pauseIfDue(() -> open.forEach(RecordCursor::suspend));
+            }
         } catch (IOException e) {
             throw new Interruption(e);
         }

@@ -7,18 +7,19 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.Limit;
 import tideline.clock.Lineage;
+import tideline.query.Bookmark;
 import tideline.query.Projection;
 import tideline.query.Query;
 import tideline.query.Search;
-import tideline.query.SortKey;
 import tideline.query.ViewSource;
 import tideline.query.index.QueryEngine;
 import tideline.query.index.QueryEngine.Result;
 import tideline.record.Key;
 import tideline.server.http.Problem;
+import tideline.server.http.Quota;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.store.View;
@@ -26,12 +27,6 @@ import tideline.sync.State;
 
 /** The calls that search: queries, live queries, and the list of conflicts. */
 final class Queries {
-    /** A bookmark holds a record's sort values, which may be a megabyte. */
-    private static final int MAX_QUERY_BYTES = 4 << 20;
-
-    private static final int MAX_LARGE_QUERIES = 4;
-    private static final int MAX_LIVE_QUERIES = 256;
-
     /** Takes an answer, which it may write any number of times, but only before it returns. */
     interface Receiver {
         void take(JsonOutput.Content members, OutputStream out) throws IOException;
@@ -42,11 +37,7 @@ final class Queries {
     private final Reads reads;
     private final QueryEngine engine;
     private final ReadScheduler scheduler;
-
-    /** A query stays in memory until it has been answered. A small one's length has at most four digits. */
-    private final Semaphore largeQueries = new Semaphore(MAX_LARGE_QUERIES, true);
-
-    private final Semaphore liveQueries = new Semaphore(MAX_LIVE_QUERIES);
+    private final Quota liveQueries = new Quota(Limit.LIVE_QUERIES);
 
     Queries(Node node, Reads reads, QueryEngine engine, ReadScheduler scheduler) {
         this.reads = reads;
@@ -58,31 +49,25 @@ final class Queries {
 
     Response query(Call call) throws IOException {
         Request request = call.request();
-        if (!(request.header("Content-Length") instanceof String length && length.length() <= 4)) {
-            request.acquire(largeQueries);
-        }
-        Query query = Query.parse(request.body(MAX_QUERY_BYTES, "A query may be 4 MiB at most."));
+        byte[] text = request.body(Limit.QUERY_BYTES.max(), Limit.QUERY_BYTES.explanation());
         request.releaseBody();
+        var query = new PendingQuery(text, request, scheduler);
         State state = reads.awaitCondition(call);
         Receiver asObject = (members, out) -> JsonOutput.writeObject(out, members);
         return Api.stamp(Response.of(200, JsonOutput.JSON_TYPE, out -> run(query, request, asObject, out)), state);
     }
 
-    Response live(Call call) {
+    Response live(Call call) throws IOException {
         if (!(call.parameter("q") instanceof String text)) {
             throw Problem.badRequest("Give the query as the parameter 'q', in JSON.");
         }
-        Query query = Query.parse(text.getBytes(UTF_8));
-        Response response = Response.of(200, "text/event-stream", out -> {
-            if (!liveQueries.tryAcquire()) {
-                throw Problem.unavailable("This replica serves " + MAX_LIVE_QUERIES + " live queries. Try later.");
-            }
-            try {
-                new LiveQuery(node, call.request(), out).follow(receiver -> run(query, call.request(), receiver, out));
-            } finally {
-                liveQueries.release();
-            }
-        });
+        Request request = call.request();
+        request.join(liveQueries);
+        var query = new PendingQuery(text.getBytes(UTF_8), request, scheduler);
+        Response response = Response.of(
+                200,
+                "text/event-stream",
+                out -> new LiveQuery(node, request, out).follow(receiver -> run(query, request, receiver, out)));
         return response.header("Cache-Control", "no-store");
     }
 
@@ -103,9 +88,12 @@ final class Queries {
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }
 
-    private void run(Query query, Request request, Receiver receiver, OutputStream client) throws IOException {
-        engine.awaitIndex(query, () -> !request.clientHasGone());
-        scheduler.run((views, out) -> search(query, views, receiver, out), request, client);
+    private void run(PendingQuery query, Request request, Receiver receiver, OutputStream client) throws IOException {
+        query.inspect(parsed -> {
+            engine.awaitIndex(parsed, () -> !request.clientHasGone());
+            return true;
+        });
+        scheduler.run((views, out) -> search(query.parse(), views, receiver, out), query.heapBytes(), request, client);
     }
 
     private void search(Query query, ViewSource views, Receiver receiver, OutputStream out) throws IOException {
@@ -135,7 +123,7 @@ final class Queries {
             writer.write(requireNonNull(view.get(new Key(query.collection(), id)), "an index lists a missing record"));
         }
         json.writeEndArray();
-        json.writeStringField("bookmark", page.found().bookmark() instanceof SortKey last ? last.toBookmark() : null);
+        json.writeStringField("bookmark", page.found().bookmark() instanceof Bookmark last ? last.text() : null);
         json.writeStringField("index", page.index());
     }
 

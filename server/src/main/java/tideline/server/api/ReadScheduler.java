@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.HeapShare;
 import tideline.query.ViewSource;
 import tideline.server.http.Request;
 import tideline.server.http.SpoolSpace;
@@ -34,7 +35,15 @@ final class ReadScheduler {
     private static final long MAX_BUFFERED_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_BUFFERED_BYTES = 64 << 20;
     private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long HEAP_BYTES_PER_READER = 640 << 20;
+
+    /** A reader may take this much to merge a wide record, and does so in fewer passes the more it has. */
+    private static final long WINDOW_BYTES = Math.min(HeapShare.READERS.bytes(), 30 << 20);
+
+    /** Long work on a request's text runs on no more threads than this. */
+    private static final int MAX_ASIDE = 4;
+
+    /** Half of the share is divided evenly among the streamed reads. One that keeps more queues for the other half. */
+    private static final int LARGE_KEPT_BYTES = Math.clamp(HeapShare.PAUSED_QUERIES.bytes() / 2, 1, Integer.MAX_VALUE);
 
     /** Makes an answer from one instant of the store. It may be abandoned part-way, and run again. */
     interface Reading {
@@ -54,18 +63,26 @@ final class ReadScheduler {
         void write(View view, OutputStream out) throws IOException;
     }
 
+    interface Work<T> {
+        T run() throws IOException;
+    }
+
     private final Supplier<View> views;
     private final Supplier<View> lastingViews;
     private final SpoolSpace spools;
     private final Semaphore buffering;
     private final Semaphore slices;
     private final Semaphore streams = new Semaphore(MAX_STREAMED, true);
+    private final Semaphore largeKept = new Semaphore(LARGE_KEPT_BYTES, true);
+    private final Semaphore aside = new Semaphore(MAX_ASIDE, true);
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("read-", 1).factory());
 
     ReadScheduler(Supplier<View> views, Supplier<View> lastingViews, SpoolSpace spools) {
-        Runtime runtime = Runtime.getRuntime();
-        int readers = Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_READER, 1, runtime.availableProcessors());
+        int readers = Math.clamp(
+                HeapShare.READERS.bytes() / WINDOW_BYTES,
+                1,
+                Runtime.getRuntime().availableProcessors());
         this.views = views;
         this.lastingViews = lastingViews;
         this.spools = spools;
@@ -75,8 +92,31 @@ final class ReadScheduler {
 
     /** For a read that is usually short. */
     void run(Reading reading, Request request, OutputStream client) throws IOException {
-        if (!tryBuffered(reading, request, client)) {
+        run(reading, 0, request, client);
+    }
+
+    /** @param keptBytes the most that the read keeps on the heap between one record and the next */
+    void run(Reading reading, long keptBytes, Request request, OutputStream client) throws IOException {
+        if (tryBuffered(reading, request, client)) {
+            return;
+        }
+        try {
+            if (keptBytes > LARGE_KEPT_BYTES / MAX_STREAMED) {
+                request.acquire(largeKept, (int) Math.min(keptBytes, LARGE_KEPT_BYTES));
+            }
             stream(reading, request, client);
+        } finally {
+            request.release(largeKept);
+        }
+    }
+
+    /** For work that reads no records, but would keep a carrier thread from writes for milliseconds. */
+    <T> T aside(Work<T> work, Request request) throws IOException {
+        try {
+            request.acquire(aside);
+            return onPlatformThread(work);
+        } finally {
+            request.release(aside);
         }
     }
 
@@ -85,7 +125,7 @@ final class ReadScheduler {
         try (var out = SpooledOutput.streaming(spools, request, client)) {
             request.acquire(streams);
             try {
-                onPlatformThread(() -> reading.write(new PacedViews(lastingViews, new Slicing(request, out)), out));
+                read(reading, new PacedViews(lastingViews, new Slicing(request, out)), out);
             } finally {
                 request.release(slices);
             }
@@ -99,7 +139,7 @@ final class ReadScheduler {
         try (var out = SpooledOutput.withheld(spools, request, client)) {
             try {
                 request.acquire(buffering);
-                onPlatformThread(() -> reading.write(new PacedViews(views, new Limit(out, System.nanoTime())), out));
+                read(reading, new PacedViews(views, new Buffering(out, System.nanoTime())), out);
             } finally {
                 request.release(buffering);
             }
@@ -110,22 +150,24 @@ final class ReadScheduler {
         }
     }
 
-    private interface Work {
-        void run() throws IOException;
+    private void read(Reading reading, PacedViews paced, OutputStream out) throws IOException {
+        onPlatformThread(() -> {
+            reading.write(paced, out);
+            return true;
+        });
     }
 
-    private void onPlatformThread(Work work) throws IOException {
-        var done = new CompletableFuture<Void>();
+    private <T> T onPlatformThread(Work<T> work) throws IOException {
+        var done = new CompletableFuture<T>();
         threads.execute(() -> {
             try {
-                work.run();
-                done.complete(null);
+                done.complete(work.run());
             } catch (IOException | RuntimeException | Error failure) {
                 done.completeExceptionally(failure);
             }
         });
         try {
-            done.join();
+            return done.join();
         } catch (CompletionException e) {
             switch (e.getCause()) {
                 case PacedView.Interruption interruption -> throw interruption.reason();
@@ -153,7 +195,7 @@ final class ReadScheduler {
 
         @Override
         public View paced(View view) {
-            latest = new PacedView(view, pace);
+            latest = new PacedView(view, pace, WINDOW_BYTES);
             return latest;
         }
 
@@ -161,10 +203,20 @@ final class ReadScheduler {
         public void checkpoint() {
             Objects.requireNonNull(latest).pauseIfDue();
         }
+
+        @Override
+        public void requireWanted() {
+            Objects.requireNonNull(latest).requireWanted();
+        }
+
+        @Override
+        public <T> T withoutPausing(Supplier<T> work) {
+            return Objects.requireNonNull(latest).withoutPausing(work);
+        }
     }
 
     /** A buffered read never pauses. It is abandoned instead. */
-    private record Limit(SpooledOutput out, long startNanos) implements PacedView.Pace {
+    private record Buffering(SpooledOutput out, long startNanos) implements PacedView.Pace {
         @Override
         public void requireWanted() throws IOException {
             if (out.spooledBytes() > MAX_BUFFERED_BYTES || System.nanoTime() - startNanos > MAX_BUFFERED_NANOS) {

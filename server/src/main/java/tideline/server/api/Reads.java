@@ -9,6 +9,7 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
+import tideline.budget.Limit;
 import tideline.clock.Lineage;
 import tideline.record.EntityTag;
 import tideline.record.Field;
@@ -17,6 +18,7 @@ import tideline.record.Merged;
 import tideline.record.merge.RecordState;
 import tideline.server.api.ReadScheduler.Reading;
 import tideline.server.http.Problem;
+import tideline.server.http.Quota;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
 import tideline.store.RecordCursor;
@@ -39,6 +41,7 @@ final class Reads {
     private final ReadScheduler scheduler;
     private final Store store;
     private final Lineage lineage;
+    private final Quota waiting = new Quota(Limit.WAITING_READS);
 
     Reads(Node node, ReadScheduler scheduler) {
         this.node = node;
@@ -127,10 +130,12 @@ final class Reads {
         if (condition == null) {
             return node.state();
         }
+        call.request().join(waiting);
         boolean awaitsCurrent = condition.equals("current");
         boolean holds = awaitsCurrent
                 ? node.awaitCurrent(timeout, call.request())
                 : node.awaitReadable(Inputs.tag(condition), timeout, call.request());
+        call.request().release(waiting.places());
         call.authorisation().require();
         if (!holds) {
             throw Problem.unavailable(

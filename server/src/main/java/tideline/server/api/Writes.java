@@ -21,11 +21,13 @@ import tideline.sync.WriteOutcome;
 final class Writes {
     private final Node node;
     private final Lineage lineage;
+    private final PreconditionCost preconditions;
     private final Latencies latencies;
 
-    Writes(Node node, Latencies latencies) {
+    Writes(Node node, PreconditionCost preconditions, Latencies latencies) {
         this.node = node;
         this.lineage = node.storage().lineage();
+        this.preconditions = preconditions;
         this.latencies = latencies;
     }
 
@@ -72,12 +74,15 @@ final class Writes {
     }
 
     private List<Tag> save(List<Edit> edits, Call call) throws IOException {
-        call.authorisation().require();
         if (edits.isEmpty()) {
             return List.of();
         }
+        preconditions.admit(edits, call.request());
+        call.authorisation().require();
         long start = System.nanoTime();
-        return switch (node.write(edits)) {
+        WriteOutcome outcome = node.write(edits);
+        preconditions.release(call.request());
+        return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {
                 latencies.record(System.nanoTime() - start, tags.size());
                 yield tags;

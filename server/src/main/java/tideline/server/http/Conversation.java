@@ -31,12 +31,13 @@ final class Conversation implements Runnable {
 
     private final Channel channel;
     private final Wire wire;
-    private final Permits permits = new Permits();
+    private final Permits permits;
     private final Handler handler;
     private final BodyBudget budget;
     private volatile long idleSinceNanos = System.nanoTime();
 
-    Conversation(Channel channel, Handler handler, BodyBudget budget) {
+    Conversation(Channel channel, Handler handler, BodyBudget budget, Permits permits) {
+        this.permits = permits;
         this.channel = channel;
         this.wire = new Wire(channel, permits);
         this.handler = handler;
@@ -143,6 +144,9 @@ final class Conversation implements Runnable {
     private Response explain(HttpRequest head, Throwable failure) {
         if (failure instanceof Problem problem) {
             return handler.explain(problem);
+        }
+        if (failure instanceof LimitExceededException exceeded) {
+            return handler.explain(Problem.over(exceeded.limit()));
         }
         LOG.error("failed to answer {} {}", head.method(), Problem.quote(head.uri()), failure);
         return handler.explain(new Problem(500, "The replica failed, and its log says why. Try another replica."));

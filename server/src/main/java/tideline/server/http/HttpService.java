@@ -39,7 +39,7 @@ public final class HttpService {
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        var conversation = new Conversation(channel, handler, budget);
+        var conversation = new Conversation(channel, handler, budget, new Permits(paused::get));
         conversations.put(channel, conversation);
         threads.execute(() -> {
             try {

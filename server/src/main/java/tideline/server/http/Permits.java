@@ -3,6 +3,7 @@ package tideline.server.http;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * The shares of scarce things that one connection holds. A client that stalls is waited for at length while that
@@ -10,10 +11,24 @@ import java.util.concurrent.Semaphore;
  */
 final class Permits {
     private final Map<Semaphore, Integer> held = new HashMap<>();
+    private final BooleanSupplier isConnectionWanted;
+
+    /** @param isConnectionWanted whether newcomers are waiting for the connection itself */
+    Permits(BooleanSupplier isConnectionWanted) {
+        this.isConnectionWanted = isConnectionWanted;
+    }
 
     void acquire(Semaphore pool, int count) {
         pool.acquireUninterruptibly(count);
         held.merge(pool, count, Integer::sum);
+    }
+
+    boolean tryAcquire(Semaphore pool) {
+        boolean acquired = pool.tryAcquire();
+        if (acquired) {
+            held.merge(pool, 1, Integer::sum);
+        }
+        return acquired;
     }
 
     /** Gives back all that is held of this pool, if anything. */
@@ -30,5 +45,9 @@ final class Permits {
 
     boolean areWanted() {
         return !held.isEmpty() && held.keySet().stream().anyMatch(Semaphore::hasQueuedThreads);
+    }
+
+    boolean isConnectionWanted() {
+        return isConnectionWanted.getAsBoolean();
     }
 }

@@ -76,8 +76,24 @@ public final class Request {
 
     /** Waits for a permit, and keeps it until it is released or the answer is sent. */
     public void acquire(Semaphore pool) throws IOException {
-        permits.acquire(pool, 1);
+        acquire(pool, 1);
+    }
+
+    public void acquire(Semaphore pool, int count) throws IOException {
+        permits.acquire(pool, count);
         requireClient();
+    }
+
+    /** Takes a place until the answer is sent, or refuses the request if there is none. */
+    public void join(Quota quota) {
+        if (!permits.tryAcquire(quota.places())) {
+            throw Problem.over(quota.limit());
+        }
+    }
+
+    /** Whether the replica has all the connections that it can take, and more are waiting. */
+    public boolean isConnectionWanted() {
+        return permits.isConnectionWanted();
     }
 
     /** Gives back the permit from this pool, if it holds one. */

@@ -21,6 +21,8 @@ import tideline.budget.Limit;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
 final class RequestDecoder extends HttpRequestDecoder {
+    private static final int MAX_CHUNK_BYTES = 16 << 10;
+
     private final Channel channel;
     private final BooleanSupplier hasRoom;
     private volatile boolean midRequest;
@@ -32,7 +34,7 @@ final class RequestDecoder extends HttpRequestDecoder {
                 .setMaxHeaderSize(Limit.HEADER_BYTES.max())
                 .setHeadersFactory(CountedHeaders.FACTORY)
                 .setTrailersFactory(CountedHeaders.FACTORY)
-                .setMaxChunkSize(Spool.PIECE_BYTES));
+                .setMaxChunkSize(MAX_CHUNK_BYTES));
         this.channel = channel;
         this.hasRoom = hasRoom;
     }

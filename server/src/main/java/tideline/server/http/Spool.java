@@ -59,7 +59,7 @@ final class Spool implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         pieces.clear();
         shrinkMemoryTo(0);
         closeFile();
@@ -106,14 +106,15 @@ final class Spool implements AutoCloseable {
         memoryBytes = bytes;
     }
 
-    private void closeFile() throws IOException {
+    private void closeFile() {
         if (diskTakenBytes > 0) {
             space.returnDisk(diskTakenBytes);
         }
         diskTakenBytes = 0;
         fileReadTo = 0;
         fileWrittenTo = 0;
-        try (FileChannel _ = file) {
+        if (file != null) {
+            space.closeFile(file);
             file = null;
         }
     }

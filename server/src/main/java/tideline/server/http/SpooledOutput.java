@@ -74,7 +74,7 @@ public final class SpooledOutput extends OutputStream {
 
     /** Discards whatever has not been drained. */
     @Override
-    public void close() throws IOException {
+    public void close() {
         spool.close();
     }
 

@@ -35,7 +35,7 @@ import tideline.server.http.HttpService;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
-import tideline.server.http.SpoolSpace;
+import tideline.server.http.Spaces;
 import tideline.server.net.Sockets;
 import tideline.store.RecordCursor;
 import tideline.store.View;
@@ -167,7 +167,7 @@ class ReadSchedulerTest implements Handler {
     }
 
     private void start(long diskBytes) throws IOException {
-        var spools = new SpoolSpace(folder, 1 << 20, diskBytes);
+        var spools = Spaces.of(folder, 1 << 20, diskBytes);
         scheduler = new ReadScheduler(() -> new Endless(ordinaryViews), () -> new Endless(lastingViews), spools);
         port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, 100, new BodyBudget(spools, 1))::serve);
         port.config().setAutoRead(true);

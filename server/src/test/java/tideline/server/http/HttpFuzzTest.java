@@ -9,7 +9,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,8 +27,8 @@ class HttpFuzzTest {
     @FuzzTest(maxDuration = "60s")
     void anyBytesAreAnsweredOrRefusedAndNeverOurFault(byte[] bytes) {
         var channel = new EmbeddedChannel();
-        var conversation =
-                new Conversation(channel, new Parsing(), new BodyBudget(new SpoolSpace(Path.of(""), 0, 0), 1 << 20));
+        var conversation = new Conversation(
+                channel, new Parsing(), new BodyBudget(Spaces.NO_ROOM, 1 << 20), new Permits(() -> false));
         channel.writeInbound(Unpooled.wrappedBuffer(bytes == null ? new byte[0] : bytes));
         channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
 

@@ -33,10 +33,9 @@ class HttpServiceTest implements Handler {
     private static final int MAX_CONNECTIONS = 8;
     private static final int BUDGET_BYTES = 100_000;
     private static final int MAX_LARGE_ANSWERS = 4;
-    private static final SpoolSpace NO_ROOM = new SpoolSpace(Path.of(""), 0, 0);
 
     private final Sockets sockets = Sockets.forClients();
-    private final BodyBudget budget = new BodyBudget(NO_ROOM, BUDGET_BYTES);
+    private final BodyBudget budget = new BodyBudget(Spaces.NO_ROOM, BUDGET_BYTES);
     private final HttpService service = new HttpService(this, MAX_CONNECTIONS, budget);
     private final Semaphore largeAnswers = new Semaphore(MAX_LARGE_ANSWERS, true);
     private final AtomicLong streamed = new AtomicLong();
@@ -167,7 +166,7 @@ class HttpServiceTest implements Handler {
 
     @Test
     void aBodyThatIsStillArrivingHoldsUpNoOther(@TempDir Path folder) throws Exception {
-        var spooling = new BodyBudget(new SpoolSpace(folder, 50_000, 1 << 30), BUDGET_BYTES);
+        var spooling = new BodyBudget(Spaces.of(folder, 50_000, 1 << 30), BUDGET_BYTES);
         port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, MAX_CONNECTIONS, spooling)::serve);
         port.config().setAutoRead(true);
         Socket slow = send(put("slow", 1_000_000, 900_000));

@@ -19,7 +19,7 @@ class SpoolTest {
     void whatItTakesComesOutInOrderAndAllRoomIsGivenBack(@TempDir Path folder) throws IOException {
         long seed = new Random().nextLong();
         var random = new Random(seed);
-        var space = new SpoolSpace(folder, MEMORY_BYTES, DISK_BYTES);
+        var space = Spaces.of(folder, MEMORY_BYTES, DISK_BYTES);
         var taken = new ByteArrayOutputStream();
         var given = new ByteArrayOutputStream();
         try (var spool = new Spool(space)) {

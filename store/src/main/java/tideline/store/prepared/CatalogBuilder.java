@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import tideline.clock.Lineage;
 import tideline.record.merge.Heads;
@@ -26,6 +27,7 @@ final class CatalogBuilder implements AutoCloseable {
     private final PreparationPolicy policy;
     private final Workers workers;
     private final CpuAllowance cpu;
+    private final AtomicBoolean interrupted = new AtomicBoolean();
     private volatile boolean cancelled;
 
     CatalogBuilder(Lineage lineage, PageFiles files, PublishedCatalog published, PreparationPolicy policy) {
@@ -76,8 +78,17 @@ final class CatalogBuilder implements AutoCloseable {
         cancelled = true;
     }
 
+    /** As {@link #cancel}, but only until {@link #takeInterruption}. */
+    void interrupt() {
+        interrupted.set(true);
+    }
+
+    boolean takeInterruption() {
+        return interrupted.getAndSet(false);
+    }
+
     boolean isCancelled() {
-        return cancelled;
+        return cancelled || interrupted.get();
     }
 
     @Override

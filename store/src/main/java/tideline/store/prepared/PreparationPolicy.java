@@ -1,6 +1,8 @@
 package tideline.store.prepared;
 
 import java.time.Duration;
+import tideline.budget.DiskShare;
+import tideline.budget.HeapShare;
 import tideline.store.snapshot.CostEstimator.Estimate;
 
 /**
@@ -20,17 +22,13 @@ public record PreparationPolicy(
     /** The checkpoints reach back no further than a snapshot of this size. */
     static final long MAX_SURVIVING_BYTES = 3 * GIB;
 
-    /** With replaced entries, and old files that slow trains keep open. With the spool, that is under 10 GB. */
-    static final long MAX_FILE_BYTES = 6 * GIB;
-
     /** A smaller store is scanned on demand in a few CPU-seconds. */
     private static final long LEAST_STORE_BYTES = GIB;
 
     /** Fewer rows than this cross even a slow link in well under a minute, write by write. */
     private static final long LEAST_BACKLOG_BYTES = 2 * GIB;
 
-    /** A cache must never be the reason why a write is refused. */
-    private static final long SPARE_DISK_BYTES = GIB;
+    private static final long SPARE_DISK_BYTES = DiskShare.PREPARED_SNAPSHOTS.keepFreeBytes();
 
     /** A cycle of steps rereads the whole store, so a step stands for a share of the store's size in new rows. */
     private static final int STEPS_PER_STORE = 56;
@@ -39,7 +37,7 @@ public record PreparationPolicy(
     private static final double MOST_SURVIVING_TO_GO_ON = 0.85;
 
     public static PreparationPolicy ofDepot(Duration retention) {
-        long shardBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 21, 2 * MIB, 96 * MIB);
+        long shardBytes = Math.clamp(HeapShare.PREPARING.bytes(), 2 * MIB, 96 * MIB);
         return new PreparationPolicy(
                 retention, 0.4, 1, 4 << 20, shardBytes, Boolean.getBoolean("tideline.prepareEagerly"));
     }
@@ -83,6 +81,11 @@ public record PreparationPolicy(
 
     boolean hasRoomToStart(long freeBytes, Estimate surviving) {
         return isEager || freeBytes >= 3 * (surviving.packedBytes() + SPARE_DISK_BYTES);
+    }
+
+    /** @param heldBytes with replaced entries, the copies of flushes, and old files that slow trains keep open */
+    boolean isWithinShare(long heldBytes, long diskBytes) {
+        return heldBytes <= DiskShare.PREPARED_SNAPSHOTS.bytesOf(diskBytes);
     }
 
     boolean hasRoomToGoOn(long freeBytes) {

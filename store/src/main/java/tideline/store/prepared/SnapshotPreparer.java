@@ -21,7 +21,7 @@ import tideline.store.snapshot.ShardMerger;
  * has been replaced. Where that would not pay, it only takes the checkpoints. Whatever goes wrong, it discards the pages
  * and starts again from the store.
  *
- * <p>{@link #open} and {@link #cancel} are for any thread, and the rest for one at a time.
+ * <p>{@link #open}, {@link #cancel} and {@link #giveWay} are for any thread, and the rest for one at a time.
  */
 public final class SnapshotPreparer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotPreparer.class);
@@ -87,6 +87,10 @@ public final class SnapshotPreparer implements AutoCloseable {
     /** Takes a step if one is due, which may take minutes. Throws nothing, since no failure here harms the store. */
     public void advance(long wallMillis) {
         try {
+            if (builder.takeInterruption()) {
+                discard("clients' writes need the room");
+                return;
+            }
             if (published.get() instanceof Catalog catalog) {
                 reasonToDiscard(catalog).ifPresent(this::discard);
             }
@@ -130,6 +134,15 @@ public final class SnapshotPreparer implements AutoCloseable {
     /** Makes a step that is running end soon, and lose its work. */
     public void cancel() {
         builder.cancel();
+    }
+
+    /** Ends any step, and has the next {@link #advance} discard everything. Returns whether there is anything. */
+    public boolean giveWay() {
+        boolean holdsAny = heldBytes() > 0;
+        if (holdsAny) {
+            builder.interrupt();
+        }
+        return holdsAny;
     }
 
     /** No step may be running. */
@@ -201,7 +214,7 @@ public final class SnapshotPreparer implements AutoCloseable {
         if (catalog.staleSteps() >= MAX_STALE_STEPS) {
             return Optional.of("writes come faster than they can be prepared");
         }
-        if (published.fileBytes() > PreparationPolicy.MAX_FILE_BYTES) {
+        if (!policy.isWithinShare(heldBytes(), Folders.create(folder).toFile().getTotalSpace())) {
             return Optional.of("they take too much of the disk");
         }
         return policy.hasRoomToGoOn(freeBytes()) ? Optional.empty() : Optional.of("the disk is nearly full");
@@ -237,6 +250,10 @@ public final class SnapshotPreparer implements AutoCloseable {
 
     private ClockMap newestMap() {
         return checkpoints.newest().map();
+    }
+
+    private long heldBytes() {
+        return published.fileBytes() + spool.sizeBytes();
     }
 
     private long freeBytes() {

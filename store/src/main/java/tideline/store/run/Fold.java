@@ -1,6 +1,7 @@
 package tideline.store.run;
 
 import java.util.List;
+import tideline.budget.HeapShare;
 import tideline.record.Write;
 import tideline.record.block.Batch;
 import tideline.record.block.Block;
@@ -9,8 +10,7 @@ import tideline.record.merge.Entries;
 
 /** Turns writes into runs. It reads nothing else, so blocks can be folded in any order and on any thread. */
 public final class Fold {
-    private static final long MAX_KEPT_PILE_BYTES =
-            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+    private static final long MAX_KEPT_PILE_BYTES = Math.min(16 << 20, HeapShare.RUNS.bytes() / 51);
     private static final ThreadLocal<Pile> SPARE_PILE = ThreadLocal.withInitial(Pile::new);
 
     private Fold() {}

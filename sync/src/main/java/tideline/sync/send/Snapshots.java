@@ -76,6 +76,11 @@ public final class Snapshots {
         match();
     }
 
+    /** Whether there are none, so that they take no room on the disk. */
+    public boolean isEmpty() {
+        return snapshots.isEmpty();
+    }
+
     /** Whether a peer that the log can serve may be sent a snapshot instead. */
     boolean mayCompact() {
         return !diskIsFull && depots.allKnowOfCompacting();
