@@ -3,11 +3,13 @@ package tideline.store;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import tideline.clock.ByteWriter;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.record.DiskFullException;
+import tideline.record.Thresholds;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
@@ -22,6 +24,7 @@ import tideline.store.rocks.StoredRow;
 import tideline.store.run.Joined;
 import tideline.store.run.Keys;
 import tideline.store.work.BackgroundTask;
+import tideline.store.work.StoreHost;
 
 /**
  * Does for blobs what RocksDB's compaction does for rows. Flushes and installs only ever add blobs, so this goes round
@@ -29,7 +32,7 @@ import tideline.store.work.BackgroundTask;
  * thus rewritten a logarithmic number of times. Nothing else deletes a blob.
  */
 final class BlobCompactor implements AutoCloseable {
-    private static final int ROUND_RECORDS = 4_096;
+    private static final int ROUND_RECORDS = Thresholds.of(4_096, 4);
     private static final long ROUND_READ_BYTES = 256 << 20;
 
     /** What a record shrinks to is held until the round ends, if it is small enough to need no blob. */
@@ -50,13 +53,18 @@ final class BlobCompactor implements AutoCloseable {
     }
 
     private final Tiers tiers;
+    private final StoreHost host;
+    private final Lock rewriting;
     private final BackgroundTask task;
     private byte[] lastKey = Keys.first();
-    private long restUntilNanos = System.nanoTime();
+    private long restUntilNanos;
 
-    BlobCompactor(Tiers tiers) {
+    BlobCompactor(Tiers tiers, StoreHost host) {
+        this.host = host;
+        this.rewriting = host.newLock();
+        this.restUntilNanos = host.nanoTime();
         this.tiers = tiers;
-        this.task = new BackgroundTask("store-blobs", this::runRound);
+        this.task = new BackgroundTask(host, "store-blobs", this::takeRound);
     }
 
     void request() {
@@ -76,7 +84,25 @@ final class BlobCompactor implements AutoCloseable {
      *
      * @return how many bytes of blobs it did away with
      */
-    synchronized long reclaim(byte[] key, Horizon removers, Lineage lineage) {
+    long reclaim(byte[] key, Horizon removers, Lineage lineage) {
+        rewriting.lock();
+        try {
+            return rewriteWithout(removers, key, lineage);
+        } finally {
+            rewriting.unlock();
+        }
+    }
+
+    private void takeRound() {
+        rewriting.lock();
+        try {
+            runRound();
+        } finally {
+            rewriting.unlock();
+        }
+    }
+
+    private long rewriteWithout(Horizon removers, byte[] key, Lineage lineage) {
         long installsBefore = tiers.installs();
         Contents.Disk before = tiers.retain().disk();
         try (Staging staging = tiers.stage()) {
@@ -108,8 +134,8 @@ final class BlobCompactor implements AutoCloseable {
     }
 
     /** Goes on from where the last round ended. */
-    private synchronized void runRound() {
-        long startNanos = System.nanoTime();
+    private void runRound() {
+        long startNanos = host.nanoTime();
         if (!tiers.hasBlobs() || restUntilNanos - startNanos > 0) {
             return;
         }
@@ -134,7 +160,7 @@ final class BlobCompactor implements AutoCloseable {
     }
 
     private void restAfter(long startNanos) {
-        restUntilNanos = startNanos + (1 + REST_FACTOR) * (System.nanoTime() - startNanos);
+        restUntilNanos = startNanos + (1 + REST_FACTOR) * (host.nanoTime() - startNanos);
     }
 
     /** The long part, during which flushes go on. */

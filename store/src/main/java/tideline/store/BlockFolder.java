@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
+import tideline.record.Thresholds;
 import tideline.record.block.Block;
 import tideline.store.run.Fold;
 import tideline.store.run.Run;
@@ -16,7 +17,7 @@ import tideline.store.work.Workers;
  */
 final class BlockFolder {
     /** About what a core's cache can sort. Smaller blocks are folded together up to this size. */
-    private static final int SHARE_BYTES = 2 << 20;
+    private static final int SHARE_BYTES = Thresholds.of(2 << 20, 1_000);
 
     private final Workers workers;
     private final long maxPutByBytes;

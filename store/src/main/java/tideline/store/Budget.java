@@ -10,7 +10,7 @@ import tideline.store.work.Workers;
  * @param backlogBytes remote writes wait for a flush while all runs exceed this, and local writes at twice this
  * @param pageBytes how much of a snapshot goes into one page, before compression
  */
-record Budget(long flushBytes, long backlogBytes, int pageBytes) {
+public record Budget(long flushBytes, long backlogBytes, int pageBytes) {
     private static final long MIB = 1 << 20;
 
     /** What the largest batch and a block in each stage take, however small the heap. The runs share out the rest. */

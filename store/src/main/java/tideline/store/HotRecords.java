@@ -3,6 +3,7 @@ package tideline.store;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
+import tideline.record.Thresholds;
 import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
 
@@ -11,7 +12,7 @@ import tideline.record.merge.RecordState;
  * dozens of runs and files, and with this a read goes through only the runs that came since the read before.
  */
 final class HotRecords {
-    private static final int LEAST_BYTES = 8 << 10;
+    private static final int LEAST_BYTES = Thresholds.of(8 << 10, 200);
 
     private final long maxBytes;
     private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();

@@ -12,18 +12,21 @@ import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 import tideline.store.snapshot.RowSource;
 import tideline.store.work.BackgroundTask;
+import tideline.store.work.StoreHost;
 
 /** A store's {@link SnapshotPreparer}, and the thread that advances it after each flush. */
 final class Preparation implements AutoCloseable {
+    private final StoreHost host;
     private final SnapshotPreparer preparer;
     private volatile @Nullable BackgroundTask task;
 
-    Preparation(Path folder, Lineage lineage, Tiers tiers, PreparationPolicy policy, long wallMillis) {
-        preparer = new SnapshotPreparer(folder, lineage, new Source(tiers), policy, wallMillis, this::request);
+    Preparation(Path folder, Lineage lineage, Tiers tiers, PreparationPolicy policy, StoreHost host, long wallMillis) {
+        this.host = host;
+        preparer = new SnapshotPreparer(folder, lineage, new Source(tiers), policy, host, wallMillis, this::request);
     }
 
     Preparation start() {
-        task = new BackgroundTask("store-prepare", () -> preparer.advance(System.currentTimeMillis()));
+        task = new BackgroundTask(host, "store-prepare", () -> preparer.advance(host.wallMillis()));
         return this;
     }
 

@@ -27,6 +27,8 @@ import tideline.store.snapshot.CostEstimator.Estimate;
 import tideline.store.snapshot.RowSource;
 import tideline.store.snapshot.SnapshotStager;
 import tideline.store.work.BackgroundTask;
+import tideline.store.work.StoreHost;
+import tideline.store.work.SystemHost;
 import tideline.store.work.Workers;
 
 /**
@@ -36,6 +38,7 @@ import tideline.store.work.Workers;
 public final class RocksStore implements Store {
     private final Lineage lineage;
     private final Budget budget;
+    private final StoreHost host;
     private final Workers workers;
     private final BlockFolder blockFolder;
     private final HotRecords hot;
@@ -48,18 +51,24 @@ public final class RocksStore implements Store {
     private volatile @Nullable Preparation preparation;
 
     RocksStore(Path folder, Lineage lineage, Budget budget) {
+        this(folder, lineage, budget, new SystemHost());
+    }
+
+    public RocksStore(Path folder, Lineage lineage, Budget budget, StoreHost host) {
+        this.host = host;
         this.lineage = lineage;
         this.budget = budget;
         this.preparedFolder = folder.resolve("prepared");
-        this.workers = new Workers("store", budget.foldThreads());
+        this.workers = host.workers("store", budget.foldThreads());
         this.hot = new HotRecords(budget.cacheBytes() / 3);
         this.standings = new Standings(lineage, budget.cacheBytes() * 2 / 3);
         this.blockFolder = new BlockFolder(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
-        this.tiers = new Tiers(Workers.await(workers.supply(() -> Database.open(folder))), lineage, workers);
-        this.blobs = new BlobCompactor(tiers);
-        this.sweeper = new Sweeper(tiers, lineage, blobs);
-        this.flusher = new BackgroundTask("store-flush", this::flush);
+        this.tiers =
+                new Tiers(Workers.await(workers.supply(() -> Database.open(folder, host))), lineage, workers, host);
+        this.blobs = new BlobCompactor(tiers, host);
+        this.sweeper = new Sweeper(tiers, lineage, blobs, host);
+        this.flusher = new BackgroundTask(host, "store-flush", this::flush);
     }
 
     /** Opens the store in a folder, or makes an empty one there. */
@@ -142,24 +151,31 @@ public final class RocksStore implements Store {
 
     @Override
     public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
-        return new ChunkMaker(openLastingView(), lineage, base, fromKey, budget.pageBytes(), budget.snapshotThreads());
+        return new ChunkMaker(
+                openLastingView(),
+                lineage,
+                base,
+                fromKey,
+                new ChunkMaker.Limits(budget.snapshotThreads(), budget.pageBytes()),
+                host);
     }
 
     @Override
     public SnapshotInstaller stageSnapshot(ClockMap held) {
-        var limits = new SnapshotStager.Limits(budget.installThreads(), budget.mergeBytes());
-        return new SnapshotStager(lineage, held, tiers.stage(), limits, new SnapshotStager.Target() {
-            @Override
-            public RowSource view() {
-                return openView();
-            }
+        Workers threads = host.workers("install", budget.installThreads());
+        return new SnapshotStager(
+                lineage, held, tiers.stage(), threads, budget.mergeBytes(), new SnapshotStager.Target() {
+                    @Override
+                    public RowSource view() {
+                        return openView();
+                    }
 
-            @Override
-            public void install(Staging staging, ClockMap map, long highestStamp, ClockMap reclaimed) {
-                tiers.install(staging, new Applied(map, highestStamp, new Reclamation(reclaimed, false)));
-                sweeper.request();
-            }
-        });
+                    @Override
+                    public void install(Staging staging, ClockMap map, long highestStamp, ClockMap reclaimed) {
+                        tiers.install(staging, new Applied(map, highestStamp, new Reclamation(reclaimed, false)));
+                        sweeper.request();
+                    }
+                });
     }
 
     @Override
@@ -202,7 +218,7 @@ public final class RocksStore implements Store {
 
     /** Keeps snapshots prepared from now on, in the background. Call it once, before anything is applied. */
     public void prepareSnapshots(PreparationPolicy policy) {
-        preparation = new Preparation(preparedFolder, lineage, tiers, policy, System.currentTimeMillis()).start();
+        preparation = new Preparation(preparedFolder, lineage, tiers, policy, host, host.wallMillis()).start();
     }
 
     /** Starts to delete the prepared snapshots, since the disk is full. Returns whether there are any. */
@@ -212,7 +228,7 @@ public final class RocksStore implements Store {
 
     /** As {@link #prepareSnapshots}, for a caller that has its own idea of the time, and takes the steps itself. */
     public SnapshotPreparer snapshotPreparer(PreparationPolicy policy, long wallMillis) {
-        Preparation manual = new Preparation(preparedFolder, lineage, tiers, policy, wallMillis);
+        Preparation manual = new Preparation(preparedFolder, lineage, tiers, policy, host, wallMillis);
         preparation = manual;
         return manual.preparer();
     }

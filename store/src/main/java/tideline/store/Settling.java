@@ -1,6 +1,7 @@
 package tideline.store;
 
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import tideline.record.Thresholds;
 import tideline.record.merge.Entries;
 import tideline.record.merge.EntrySource;
 import tideline.store.rocks.Edition;
@@ -18,15 +19,18 @@ import tideline.store.run.Joined;
  * to their bytes. The chance that one gains 16 MB without being picked is below one in 10<sup>13</sup>.
  */
 final class Settling {
-    private static final int CONTENDED_ENTRIES = 128;
-    private static final int MEAN_BYTES_BETWEEN_PICKS = 512 << 10;
+    private static final int CONTENDED_ENTRIES = Thresholds.of(128, 6);
+    private static final int MEAN_BYTES_BETWEEN_PICKS = Thresholds.of(512 << 10, 2_000);
 
     private final Edition disk;
     private final RowWriter out;
-    private long bytesUntilPick = drawBytesUntilPick();
+    private final RandomGenerator random;
+    private long bytesUntilPick;
 
     /** @param disk nothing else may be ingested between this edition and these rows */
-    Settling(Edition disk, RowWriter out) {
+    Settling(Edition disk, RowWriter out, RandomGenerator random) {
+        this.random = random;
+        this.bytesUntilPick = drawBytesUntilPick();
         this.disk = disk;
         this.out = out;
     }
@@ -55,8 +59,8 @@ final class Settling {
     }
 
     /** The exponential distribution has no memory, so every byte has the same chance, across flushes and restarts. */
-    private static long drawBytesUntilPick() {
-        return (long) (MEAN_BYTES_BETWEEN_PICKS * ThreadLocalRandom.current().nextExponential());
+    private long drawBytesUntilPick() {
+        return (long) (MEAN_BYTES_BETWEEN_PICKS * random.nextExponential());
     }
 
     private void settle(Cursor row) {

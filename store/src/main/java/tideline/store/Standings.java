@@ -18,6 +18,7 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.Thresholds;
 import tideline.record.Write;
 import tideline.record.merge.Origin;
 import tideline.record.merge.RecordEdits;
@@ -54,7 +55,7 @@ public final class Standings {
     private static final int MOST_READERS = Math.clamp(HeapShare.REPLACED.bytes() / (30 << 20), 1, 8);
 
     /** Entries of this size take longer to merge again than their standing does to keep. */
-    private static final int COSTLY_BYTES = 2 << 10;
+    private static final int COSTLY_BYTES = Thresholds.of(2 << 10, 200);
 
     private record Found(Standing standing, boolean isCostly) {}
 

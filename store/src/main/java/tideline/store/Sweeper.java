@@ -10,6 +10,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.Lineage;
+import tideline.record.Thresholds;
 import tideline.record.merge.Entries;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.Edition;
@@ -18,6 +19,7 @@ import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.Staging;
 import tideline.store.run.KeyRange;
 import tideline.store.work.BackgroundTask;
+import tideline.store.work.StoreHost;
 
 /**
  * Drops the removals that the reclaimed map covers, in one pass over the store each time that the map moves.
@@ -28,7 +30,7 @@ import tideline.store.work.BackgroundTask;
  */
 final class Sweeper implements AutoCloseable {
     /** Flushes wait while a range is rewritten, which takes about as long as a flush does. */
-    private static final long RANGE_BYTES = 16 << 20;
+    private static final long RANGE_BYTES = Thresholds.of(16 << 20, 4_000);
 
     /** More wait only behind a reader that never ends, or on a full disk, and are left to RocksDB. */
     private static final int MOST_PLANNED = 1_000;
@@ -40,11 +42,11 @@ final class Sweeper implements AutoCloseable {
     private final Queue<PlannedCompaction> planned = new ArrayDeque<>();
     private volatile boolean closed;
 
-    Sweeper(Tiers tiers, Lineage lineage, BlobCompactor blobs) {
+    Sweeper(Tiers tiers, Lineage lineage, BlobCompactor blobs, StoreHost host) {
         this.tiers = tiers;
         this.lineage = lineage;
         this.blobs = blobs;
-        this.task = new BackgroundTask("store-sweep", this::sweep);
+        this.task = new BackgroundTask(host, "store-sweep", this::sweep);
     }
 
     void request() {

@@ -3,13 +3,14 @@ package tideline.store;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.record.Thresholds;
 import tideline.store.rocks.BlobRef;
 import tideline.store.run.KeyRange;
 
 /** What a sweep has rewritten in some neighbouring ranges of keys, and whether that is worth a compaction. */
 final class SweptStretch {
     /** A scan must step over deleted rows until they are compacted away, so more than this are not left to chance. */
-    private static final long MOST_DELETED_ROWS = 1_000;
+    private static final long MOST_DELETED_ROWS = Thresholds.of(1_000, 3);
 
     /** Otherwise a compaction must free one part in this many of what it rewrites. */
     private static final int LEAST_SHARE_FREED = 8;

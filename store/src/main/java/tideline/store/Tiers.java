@@ -8,13 +8,14 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
+import tideline.record.Thresholds;
 import tideline.store.Contents.Layer;
 import tideline.store.prepared.FlushSpool;
 import tideline.store.rocks.Database;
@@ -24,6 +25,7 @@ import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.Staging;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Run;
+import tideline.store.work.StoreHost;
 import tideline.store.work.Workers;
 
 /**
@@ -37,23 +39,27 @@ final class Tiers implements AutoCloseable {
     private static final long MERGE_BELOW_BYTES = 512 << 10;
 
     private static final long LEAST_CLASS_BYTES = 512;
-    private static final long LEAST_FILE_BYTES = 12 << 20;
+    private static final long LEAST_FILE_BYTES = Thresholds.of(12 << 20, 2_000);
     private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Database database;
     private final Lineage lineage;
     private final Workers workers;
+    private final StoreHost host;
     private final LongAdder appliedBytes = new LongAdder();
     private final AtomicLong installs = new AtomicLong();
     private volatile Contents contents;
-    private final ReentrantLock ingesting = new ReentrantLock(true);
-    private volatile long backlogUntilNanos = System.nanoTime();
+    private final Lock ingesting;
+    private volatile long backlogUntilNanos;
     private volatile boolean hasBlobs;
 
     private volatile boolean closed;
     private volatile @Nullable FlushSpool spool;
 
-    Tiers(Database database, Lineage lineage, Workers workers) {
+    Tiers(Database database, Lineage lineage, Workers workers, StoreHost host) {
+        this.host = host;
+        this.ingesting = host.newLock();
+        this.backlogUntilNanos = host.nanoTime();
         this.workers = workers;
         this.database = database;
         this.lineage = lineage;
@@ -105,11 +111,11 @@ final class Tiers implements AutoCloseable {
     }
 
     void noteBacklog() {
-        backlogUntilNanos = System.nanoTime() + BACKLOG_LINGER_NANOS;
+        backlogUntilNanos = host.nanoTime() + BACKLOG_LINGER_NANOS;
     }
 
     boolean isTakingBacklog() {
-        return backlogUntilNanos - System.nanoTime() > 0;
+        return backlogUntilNanos - host.nanoTime() > 0;
     }
 
     void finishCompaction() {
@@ -226,10 +232,10 @@ final class Tiers implements AutoCloseable {
         try (Staging staging = database.stage()) {
             List<Run> runs = start.runs();
             Edition disk = start.disk().rows();
-            List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()));
+            List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()), host.random());
             Optional<FlushSpool.Flush> copy = Optional.ofNullable(spool).flatMap(FlushSpool::startFlush);
             workers.forEach(ranges, flushThreads(), range -> {
-                staging.write(out -> new Settling(disk, out).writeAll(range.of(runs)));
+                staging.write(out -> new Settling(disk, out, host.random()).writeAll(range.of(runs)));
                 copy.ifPresent(spooled -> spooled.add(range.of(runs)));
             });
             copy.ifPresent(spooled ->

@@ -23,6 +23,7 @@ import tideline.store.rocks.BlobKeys;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Edition;
 import tideline.store.run.Keys;
+import tideline.store.work.SystemHost;
 
 class BlobTest {
     @TempDir
@@ -91,7 +92,7 @@ class BlobTest {
     }
 
     private void inspect(Consumer<Edition> check) {
-        try (Database database = Database.open(folder)) {
+        try (Database database = Database.open(folder, new SystemHost())) {
             Edition disk = database.edition();
             try {
                 check.accept(disk);

@@ -22,6 +22,7 @@ import tideline.store.prepared.PreparationPolicy;
 import tideline.store.prepared.PreparationSource;
 import tideline.store.prepared.SnapshotPreparer;
 import tideline.store.snapshot.RowSource;
+import tideline.store.work.SystemHost;
 
 /** When a depot prepares snapshots at all. */
 class PreparationTest {
@@ -63,8 +64,8 @@ class PreparationTest {
     void pagesAreMadeOnlyWhereTheyPay(String why, int records, long storeGib, int hours, boolean isExpected) {
         Path folder = depot.folder.resolve("prepared");
         PreparationPolicy policy = new PreparationPolicy(RETENTION, 1, 1, 1 << 20, 1 << 20, false);
-        try (SnapshotPreparer preparer =
-                new SnapshotPreparer(folder, depot.lineage, new Pretence(storeGib << 30), policy, 0, () -> {})) {
+        try (SnapshotPreparer preparer = new SnapshotPreparer(
+                folder, depot.lineage, new Pretence(storeGib << 30), policy, new SystemHost(), 0, () -> {})) {
             depot.write(
                     IntStream.range(0, 200)
                             .mapToObj(i -> put("r" + i % records, "n", VALUE))

@@ -194,11 +194,13 @@ class ReclaimingTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aSpoolThatComesBackAfterItsValuesWereDeletedAndReclaimedIsRefused() {
+        // Long enough that the snapshot is trimmed, and so is not watched as a join would be.
+        fleet.reclaimAfter(BEYOND_RETENTION.multipliedBy(2).toMillis());
         beginSlowSnapshot();
         byte[] spool = train.disk().readAll("incoming-snapshot");
         fleet.converge();
         save(depot, Op.DELETE, KEEP, "r0");
-        fleet.runFor(BEYOND_RETENTION);
+        fleet.runFor(BEYOND_RETENTION.multipliedBy(4));
 
         train.kill();
         train.disk().replace("incoming-snapshot", spool);

@@ -6,6 +6,7 @@ import tideline.budget.HeapShare;
 import tideline.clock.Horizon;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.Thresholds;
 
 /**
  * A record whose entries are too many to merge on the heap. Patches can make one larger than any memory, so it is only
@@ -14,7 +15,7 @@ import tideline.record.Merged;
  */
 public final class LargeRecord implements StoredRecord {
     /** Merging entries on the heap takes up to twenty times their size, so any more than this make a large record. */
-    public static final int THRESHOLD_BYTES = 512 << 10;
+    public static final int THRESHOLD_BYTES = Thresholds.of(512 << 10, 600);
 
     /** A few dozen threads may each have a window. */
     private static final long WINDOW_BYTES = Math.clamp(HeapShare.RUNS.bytes() / 64, 1 << 20, 64 << 20);

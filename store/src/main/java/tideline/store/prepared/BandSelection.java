@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
+import tideline.record.Thresholds;
 import tideline.store.PreparedSnapshot;
 import tideline.store.SnapshotChunk;
 import tideline.store.snapshot.Chunk;
@@ -23,7 +23,7 @@ import tideline.store.snapshot.ShardMerger;
 
 /** Those bands of a catalog that one receiver needs, numbered as the chunks of a snapshot. */
 final class BandSelection implements PreparedSnapshot {
-    private static final int MAX_INLINE_BYTES = 128 << 10;
+    private static final int MAX_INLINE_BYTES = Thresholds.of(128 << 10, 200);
 
     private sealed interface Payload {}
 
@@ -34,10 +34,11 @@ final class BandSelection implements PreparedSnapshot {
     private final Catalog catalog;
     private final Function<Extent, byte[]> files;
     private final Consumer<BandSelection> onClose;
-    private final long id = ThreadLocalRandom.current().nextLong();
+    private final long id;
     private final List<Payload> payloads = new ArrayList<>();
 
-    private BandSelection(Catalog catalog, Function<Extent, byte[]> files, Consumer<BandSelection> onClose) {
+    private BandSelection(long id, Catalog catalog, Function<Extent, byte[]> files, Consumer<BandSelection> onClose) {
+        this.id = id;
         this.catalog = catalog;
         this.files = files;
         this.onClose = onClose;
@@ -45,6 +46,7 @@ final class BandSelection implements PreparedSnapshot {
 
     /** Empty if the shards do not reach back to the base, or hold nothing beyond it. */
     static Optional<BandSelection> select(
+            long id,
             Catalog catalog,
             Coverage base,
             byte[] fromKey,
@@ -60,7 +62,7 @@ final class BandSelection implements PreparedSnapshot {
                 || shards.stream().anyMatch(shard -> missing.apply(shard.floor()) > 0)) {
             return Optional.empty();
         }
-        BandSelection chunks = new BandSelection(catalog, files, onClose);
+        BandSelection chunks = new BandSelection(id, catalog, files, onClose);
         ChunkMaker.writeOpening(catalog.through().map(), catalog.highestStamp(), base, chunks::addInline);
         Set<Long> mapsSent = new HashSet<>();
         for (Shard shard : shards) {

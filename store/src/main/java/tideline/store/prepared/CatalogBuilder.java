@@ -11,6 +11,7 @@ import tideline.clock.Lineage;
 import tideline.record.merge.Heads;
 import tideline.store.run.KeyRange;
 import tideline.store.snapshot.RowSource;
+import tideline.store.work.StoreHost;
 import tideline.store.work.Workers;
 
 /**
@@ -30,13 +31,14 @@ final class CatalogBuilder implements AutoCloseable {
     private final AtomicBoolean interrupted = new AtomicBoolean();
     private volatile boolean cancelled;
 
-    CatalogBuilder(Lineage lineage, PageFiles files, PublishedCatalog published, PreparationPolicy policy) {
+    CatalogBuilder(
+            Lineage lineage, PageFiles files, PublishedCatalog published, PreparationPolicy policy, StoreHost host) {
         this.lineage = lineage;
         this.files = files;
         this.published = published;
         this.policy = policy;
-        this.workers = new Workers("prepare", policy.threads());
-        this.cpu = new CpuAllowance(policy.cores());
+        this.workers = host.workers("prepare", policy.threads());
+        this.cpu = new CpuAllowance(policy.cores(), host);
     }
 
     /** Reads the whole store. */

@@ -10,28 +10,31 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tideline.clock.Checksums;
+import tideline.record.Thresholds;
+import tideline.store.work.StoreHost;
 
 /** A folder of files that hold nothing but pages, end to end, and never change. The {@link Catalog} says what is where. */
 final class PageFiles {
     /** A cut loses the chunk in flight. */
-    private static final int MAX_EXTENT_BYTES = 128 << 10;
+    private static final int MAX_EXTENT_BYTES = Thresholds.of(128 << 10, 200);
 
     /** A sync of the log waits behind whatever the disk has been given, so it is given a little at a time. */
     private static final int SYNC_EVERY_BYTES = 8 << 20;
 
     private final Path folder;
+    private final StoreHost host;
 
-    PageFiles(Path folder) {
+    PageFiles(Path folder, StoreHost host) {
+        this.host = host;
         this.folder = folder;
     }
 
     /** Writes a new file, which is durable once it is closed. For one thread. */
     final class Writer implements AutoCloseable {
-        private final long file = ThreadLocalRandom.current().nextLong();
+        private final long file = host.random().nextLong();
         private final FileOutputStream out;
         private long offset;
         private long syncedOffset;
@@ -72,6 +75,7 @@ final class PageFiles {
     }
 
     Writer create() {
+        host.beforeNewFile();
         try {
             return new Writer();
         } catch (IOException e) {

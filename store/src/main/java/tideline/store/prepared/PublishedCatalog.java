@@ -41,11 +41,11 @@ final class PublishedCatalog {
         }
     }
 
-    synchronized Optional<PreparedSnapshot> open(Coverage base, byte[] fromKey) {
+    synchronized Optional<PreparedSnapshot> open(long id, Coverage base, byte[] fromKey) {
         if (catalog == null || hasDamage()) {
             return Optional.empty();
         }
-        Optional<BandSelection> chunks = BandSelection.select(catalog, base, fromKey, this::read, this::close);
+        Optional<BandSelection> chunks = BandSelection.select(id, catalog, base, fromKey, this::read, this::close);
         chunks.ifPresent(open::add);
         return chunks.map(PreparedSnapshot.class::cast);
     }

@@ -11,6 +11,7 @@ import tideline.clock.ByteReader;
 import tideline.clock.ByteWriter;
 import tideline.clock.Checksums;
 import tideline.clock.MalformedException;
+import tideline.record.Thresholds;
 import tideline.record.merge.LargeRecord;
 import tideline.store.run.Cursor;
 
@@ -24,7 +25,7 @@ import tideline.store.run.Cursor;
  * </pre>
  */
 final class RowFile extends Cursor implements AutoCloseable {
-    private static final int FRAME_BYTES = 32 << 10;
+    private static final int FRAME_BYTES = Thresholds.of(32 << 10, 300);
     private static final int MAX_FRAME_BYTES = 2 * (FRAME_BYTES + LargeRecord.THRESHOLD_BYTES);
 
     private final DataInputStream file;

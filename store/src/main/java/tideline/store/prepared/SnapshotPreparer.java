@@ -1,5 +1,6 @@
 package tideline.store.prepared;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -9,11 +10,14 @@ import org.slf4j.LoggerFactory;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
+import tideline.clock.MalformedException;
+import tideline.record.DiskFullException;
 import tideline.store.PreparedSnapshot;
 import tideline.store.snapshot.CostEstimator;
 import tideline.store.snapshot.CostEstimator.Estimate;
 import tideline.store.snapshot.RowSource;
 import tideline.store.snapshot.ShardMerger;
+import tideline.store.work.StoreHost;
 
 /**
  * Keeps a store's prepared snapshots up to date, in steps some minutes apart. Each step takes a checkpoint, adds a band of
@@ -33,6 +37,7 @@ public final class SnapshotPreparer implements AutoCloseable {
     private final Lineage lineage;
     private final PreparationSource store;
     private final PreparationPolicy policy;
+    private final StoreHost host;
     private final FlushSpool spool;
     private final PublishedCatalog published;
     private final CatalogBuilder builder;
@@ -53,9 +58,10 @@ public final class SnapshotPreparer implements AutoCloseable {
             Lineage lineage,
             PreparationSource store,
             PreparationPolicy policy,
+            StoreHost host,
             long wallMillis,
             Runnable onDamage) {
-        PageFiles files = new PageFiles(folder.resolve("pages"));
+        PageFiles files = new PageFiles(folder.resolve("pages"), host);
         Index index = Index.load(folder)
                 .filter(saved -> new Coverage(lineage, store.flushed())
                         .covers(saved.checkpoints().newest().map()))
@@ -64,9 +70,10 @@ public final class SnapshotPreparer implements AutoCloseable {
         this.lineage = lineage;
         this.store = store;
         this.policy = policy;
+        this.host = host;
         this.spool = new FlushSpool(folder.resolve("flushes"));
         this.published = new PublishedCatalog(files, onDamage);
-        this.builder = new CatalogBuilder(lineage, files, published, policy);
+        this.builder = new CatalogBuilder(lineage, files, published, policy, host);
         this.checkpoints = index.checkpoints();
         published.set(index.catalog());
         if (index.catalog() != null) {
@@ -81,7 +88,9 @@ public final class SnapshotPreparer implements AutoCloseable {
         Catalog catalog = published.get();
         return catalog == null || flushedSince(catalog, store.flushed()).isEmpty()
                 ? null
-                : published.open(new Coverage(lineage, base), fromKey).orElse(null);
+                : published
+                        .open(host.random().nextLong(), new Coverage(lineage, base), fromKey)
+                        .orElse(null);
     }
 
     /** Takes a step if one is due, which may take minutes. Throws nothing, since no failure here harms the store. */
@@ -99,8 +108,11 @@ public final class SnapshotPreparer implements AutoCloseable {
                 step(wallMillis);
                 save();
             }
+        } catch (UncheckedIOException | MalformedException | DiskFullException e) {
+            discard(e.toString());
         } catch (RuntimeException e) {
             if (!builder.isCancelled()) {
+                host.report("preparing snapshots", e);
                 discard(e.toString());
             }
         }

@@ -2,6 +2,7 @@ package tideline.store.rocks;
 
 import java.nio.ByteBuffer;
 import tideline.clock.ByteWriter;
+import tideline.record.Thresholds;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 
@@ -22,7 +23,7 @@ public record BlobRef(long id, long sizeBytes) {
     static final byte KIND = 4;
 
     static final int BYTES = 17;
-    static final int CHUNK_BYTES = 32 << 10;
+    static final int CHUNK_BYTES = Thresholds.of(32 << 10, 128);
 
     static BlobRef readFrom(ByteBuffer in) {
         in.get();

@@ -10,12 +10,14 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import tideline.store.run.KeyRange;
+import tideline.store.work.StoreHost;
 
 /** Rows on disk, and a label that says which writes they add up to. The two change together or not at all. */
 public final class Database implements AutoCloseable {
     static final byte[] LABEL_KEY = {0};
     private static final String CACHE_FOLDER = "incoming";
 
+    private final StoreHost host;
     private final Tuning tuning;
     private final RocksDB db;
     private final Compaction compaction;
@@ -23,7 +25,8 @@ public final class Database implements AutoCloseable {
     private final AtomicLong stagedFiles = new AtomicLong();
     private final Shared shared;
 
-    private Database(Tuning tuning, RocksDB db, Path stagingFolder) {
+    private Database(Tuning tuning, RocksDB db, Path stagingFolder, StoreHost host) {
+        this.host = host;
         this.tuning = tuning;
         this.db = db;
         this.compaction = new Compaction(db);
@@ -34,7 +37,7 @@ public final class Database implements AutoCloseable {
         });
     }
 
-    public static Database open(Path folder) {
+    public static Database open(Path folder, StoreHost host) {
         RocksDB.loadLibrary();
         Manifest.check(folder);
         Path stagingFolder = folder.resolve("staging");
@@ -42,7 +45,7 @@ public final class Database implements AutoCloseable {
         try {
             Files.createDirectories(stagingFolder);
             Files.createDirectories(folder.resolve(CACHE_FOLDER));
-            Database database = new Database(tuning, RocksDB.open(tuning.options(), folder.toString()), stagingFolder);
+            Database database = new Database(tuning, host.open(tuning.options(), folder), stagingFolder, host);
             Staging.discardAllIn(stagingFolder);
             return database;
         } catch (RocksDBException e) {
@@ -54,7 +57,7 @@ public final class Database implements AutoCloseable {
     }
 
     /** For reading only, once every block of every file has passed its checksum. Writes nothing to the folder. */
-    public static Database openVerified(Path folder) {
+    public static Database openVerified(Path folder, StoreHost host) {
         RocksDB.loadLibrary();
         Manifest.check(folder);
         Tuning tuning = new Tuning();
@@ -62,7 +65,7 @@ public final class Database implements AutoCloseable {
         try {
             db = RocksDB.openReadOnly(tuning.options().setCreateIfMissing(false), folder.toString());
             db.verifyChecksum();
-            return new Database(tuning, db, folder.resolve("staging"));
+            return new Database(tuning, db, folder.resolve("staging"), host);
         } catch (RocksDBException e) {
             if (db != null) {
                 db.close();
@@ -82,7 +85,8 @@ public final class Database implements AutoCloseable {
         shared.retain();
         return new Staging(
                 tuning.options(),
-                () -> stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst"),
+                this::newFile,
+                () -> host.random().nextLong(),
                 stagingFolder.resolveSibling(CACHE_FOLDER),
                 shared);
     }
@@ -127,5 +131,10 @@ public final class Database implements AutoCloseable {
     @Override
     public void close() {
         shared.release();
+    }
+
+    private Path newFile() {
+        host.beforeNewFile();
+        return stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst");
     }
 }

@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
 import tideline.clock.ByteWriter;
+import tideline.record.Thresholds;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
@@ -22,13 +23,15 @@ import tideline.store.run.Cursor;
 /** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to a blob. */
 public final class RowWriter implements AutoCloseable {
     /** Enough for a record that thousands of writers contend for, which is read too often to pay for a second look-up. */
-    private static final int MAX_INLINE_BYTES = 256 << 10;
+    private static final int MAX_INLINE_BYTES = Thresholds.of(256 << 10, 300);
 
+    private final LongSupplier newBlobId;
     private final TableWriter rows;
     private final TableWriter chunks;
     private final TableWriter deletedChunks;
 
-    RowWriter(Options options, Supplier<Path> newFile) {
+    RowWriter(Options options, Supplier<Path> newFile, LongSupplier newBlobId) {
+        this.newBlobId = newBlobId;
         rows = new TableWriter(options, newFile);
         chunks = new TableWriter(options, newFile);
         deletedChunks = new TableWriter(options, newFile);
@@ -141,7 +144,7 @@ public final class RowWriter implements AutoCloseable {
     /** @param appendMore returns false at the end */
     private StoredRow store(byte[] key, Predicate<ByteWriter> appendMore) {
         ByteWriter pending = new ByteWriter();
-        long id = ThreadLocalRandom.current().nextLong();
+        long id = newBlobId.getAsLong();
         long writtenBytes = 0;
         while (appendMore.test(pending)) {
             if (pending.size() > MAX_INLINE_BYTES) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
@@ -21,15 +22,17 @@ import tideline.store.run.Cursor;
 public final class Staging implements AutoCloseable {
     private final Options options;
     private final Supplier<Path> newFile;
+    private final LongSupplier newBlobId;
     private final Path cacheFolder;
     private final Shared database;
     private final Queue<Path> files = new ConcurrentLinkedQueue<>();
     private final Set<SpillFile> spills = ConcurrentHashMap.newKeySet();
     private volatile boolean hasBlobs;
 
-    Staging(Options options, Supplier<Path> newFile, Path cacheFolder, Shared database) {
+    Staging(Options options, Supplier<Path> newFile, LongSupplier newBlobId, Path cacheFolder, Shared database) {
         this.options = options;
         this.newFile = newFile;
+        this.newBlobId = newBlobId;
         this.cacheFolder = cacheFolder;
         this.database = database;
     }
@@ -41,7 +44,7 @@ public final class Staging implements AutoCloseable {
 
     /** Lends a writer. If that fails, nothing that it was given is kept. */
     public void write(Consumer<RowWriter> contents) {
-        try (RowWriter out = new RowWriter(options, newFile)) {
+        try (RowWriter out = new RowWriter(options, newFile, newBlobId)) {
             contents.accept(out);
             keep(out);
         }
@@ -55,7 +58,7 @@ public final class Staging implements AutoCloseable {
     public void writeCached(String name, Supplier<Cursor> source) {
         Path cached = cacheFolder.resolve(name + ".sst");
         if (!isSound(cached)) {
-            try (RowWriter out = new RowWriter(options, newFile)) {
+            try (RowWriter out = new RowWriter(options, newFile, newBlobId)) {
                 mergeAll(source.get(), out);
                 // Rows and their blobs are two files, of which a crash could leave one, so they are never cached.
                 if (out.hasBlobs()) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +13,12 @@ public record KeyRange(byte[] from, byte @Nullable [] until) {
     private static final int SAMPLES_PER_PART = 64;
 
     /** Ranges that cover every key and hold about as many of the runs' bytes each. */
-    public static List<KeyRange> split(List<Run> runs, int parts) {
+    public static List<KeyRange> split(List<Run> runs, int parts, RandomGenerator random) {
         long stride = 1 + runs.stream().mapToLong(Run::rowBytes).sum() / ((long) parts * SAMPLES_PER_PART);
         List<byte[]> samples = new ArrayList<>();
         for (Run run : runs) {
             // Random, or runs that are all alike would all be sampled in the same places.
-            for (long offset = ThreadLocalRandom.current().nextLong(stride);
-                    offset < run.rowBytes();
-                    offset += stride) {
+            for (long offset = random.nextLong(stride); offset < run.rowBytes(); offset += stride) {
                 samples.add(run.keyAround((int) offset));
             }
         }

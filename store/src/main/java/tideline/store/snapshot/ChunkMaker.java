@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,23 +14,27 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.Lineage;
+import tideline.record.Thresholds;
 import tideline.record.merge.Heads;
 import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotReader;
 import tideline.store.run.KeyRange;
 import tideline.store.snapshot.Chunk.Kind;
 import tideline.store.snapshot.Pager.Packed;
+import tideline.store.work.StoreHost;
 import tideline.store.work.Workers;
 
 /** Has a few threads each read, trim and pack a range of keys, a little ahead of whoever takes the chunks. */
 public final class ChunkMaker implements SnapshotReader {
-    private static final int CLOCKS_PER_CHUNK = 10_000;
+    private static final int CLOCKS_PER_CHUNK = Thresholds.of(10_000, 3);
 
     /** A cut loses the chunk in flight, so each is a small share of all before it, though not so small as to be slow. */
     private static final int SHARE = 256;
 
-    private static final int LEAST_CHUNK_BYTES = 16 << 10;
+    private static final int LEAST_CHUNK_BYTES = Thresholds.of(16 << 10, 200);
     private static final int MOST_CHUNK_BYTES = 256 << 10;
+
+    public record Limits(int threads, int pageBytes) {}
 
     private final RowSource source;
     private final ClockMap leftOut;
@@ -39,9 +42,8 @@ public final class ChunkMaker implements SnapshotReader {
     @SuppressWarnings("ThreadLocalUsage") // the threads end with this snapshot
     private final ThreadLocal<Pager> pagers;
 
-    private final int threads;
     private final Workers workers;
-    private final long snapshot = ThreadLocalRandom.current().nextLong();
+    private final long snapshot;
     private final Iterator<KeyRange> ranges;
     private final Queue<PageQueue> started = new ArrayDeque<>();
     private final Queue<Packed> ready = new ArrayDeque<>();
@@ -53,16 +55,17 @@ public final class ChunkMaker implements SnapshotReader {
 
     /** Takes over the source. */
     public ChunkMaker(
-            RowSource source, Lineage lineage, ClockMap wantedBase, byte[] fromKey, int pageBytes, int threads) {
+            RowSource source, Lineage lineage, ClockMap wantedBase, byte[] fromKey, Limits limits, StoreHost host) {
         boolean isWhole = !new Coverage(lineage, wantedBase).covers(source.reclaimed());
         this.leftOut = isWhole ? ClockMap.EMPTY : wantedBase;
         Coverage base = new Coverage(lineage, leftOut);
-        this.threads = threads;
-        this.workers = new Workers("snapshot", threads);
+        this.snapshot = host.random().nextLong();
+        this.workers = host.workers("snapshot", limits.threads());
         this.source = source;
         Heads heads = new Heads(source.applied());
         Coverage unchanging = base.copy();
-        this.pagers = ThreadLocal.withInitial(() -> new Pager(new Horizon(unchanging.copy()), heads, pageBytes));
+        this.pagers =
+                ThreadLocal.withInitial(() -> new Pager(new Horizon(unchanging.copy()), heads, limits.pageBytes()));
         this.ranges = source.ranges().stream()
                 .flatMap(range -> range.notBelow(fromKey).stream())
                 .iterator();
@@ -124,7 +127,7 @@ public final class ChunkMaker implements SnapshotReader {
     }
 
     private void startRanges() {
-        while (ranges.hasNext() && started.size() < 2 * threads) {
+        while (ranges.hasNext() && started.size() < 2 * workers.count()) {
             KeyRange range = ranges.next();
             boolean isFirst = rangesStarted++ == 0;
             started.add(new PageQueue(workers, out -> pack(range, isFirst, out)));

@@ -14,6 +14,7 @@ import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
 import tideline.clock.Stamps;
+import tideline.record.Thresholds;
 import tideline.record.block.Block;
 import tideline.record.merge.Heads;
 import tideline.record.merge.PageContext;
@@ -23,7 +24,7 @@ import tideline.store.snapshot.Chunk.Kind;
 
 /** Checks one snapshot's chunks as they come, and has other cores turn each few megabytes of them into a staged file. */
 final class ChunkTaker {
-    private static final int FILE_PAYLOAD_BYTES = 4 << 20;
+    private static final int FILE_PAYLOAD_BYTES = Thresholds.of(4 << 20, 800);
 
     private final ClockMap map;
     private final Heads heads;

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.Horizon;
+import tideline.record.Thresholds;
 import tideline.record.merge.Heads;
 import tideline.record.merge.PageWriter;
 import tideline.store.run.Cursor;
@@ -22,7 +23,7 @@ final class Pager {
         }
     }
 
-    private static final int LEAST_PAGE_BYTES = 16 << 10;
+    private static final int LEAST_PAGE_BYTES = Thresholds.of(16 << 10, 100);
     private static final int SHARE = 8;
 
     private final Heads heads;

@@ -3,18 +3,21 @@ package tideline.store.snapshot;
 import java.util.List;
 import java.util.function.Function;
 import tideline.clock.ClockMap;
+import tideline.record.Thresholds;
 import tideline.store.View;
 import tideline.store.run.Cursor;
 import tideline.store.run.KeyRange;
 
 /** A view that also shows its rows as they are stored, removals and all. */
 public interface RowSource extends View {
+    int RANGE_BYTES = Thresholds.of(16 << 20, 4_000);
+
     /** Removals that these writes made may be missing from the rows. */
     ClockMap reclaimed();
 
     /** Ranges of some megabytes each that cover every key, in order. */
     default List<KeyRange> ranges() {
-        return ranges(16 << 20);
+        return ranges(RANGE_BYTES);
     }
 
     /** Ranges that cover every key, in order, and take roughly this much of the disk each. */

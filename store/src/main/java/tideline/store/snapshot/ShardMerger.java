@@ -126,7 +126,7 @@ public final class ShardMerger {
             Page page = taken.get(i);
             PageReader reader = new PageReader(packed.get(i), page.heads(), context);
             open.add(new CheckedRows(List.of(reader).iterator()));
-            heapBytes += reader.heapBytes() + 2 * CheckedRows.BATCH_BYTES;
+            heapBytes += reader.heapBytes() + 2L * CheckedRows.BATCH_BYTES;
             if (heapBytes >= mergeBytes || i == taken.size() - 1) {
                 // It says which pages, since a restart with another heap divides them differently.
                 String name = "%016x-%d-to-%d".formatted(snapshot, page.number() + 1 - open.size(), page.number());

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.record.Thresholds;
 import tideline.record.merge.EntrySource;
 import tideline.store.rocks.SpillFile;
 import tideline.store.run.Cursor;
@@ -19,7 +20,7 @@ import tideline.store.run.Keys;
  * job takes a range of keys that the snapshot has completed, and pages are put by on disk until there is one.
  */
 final class SnapshotJoiner {
-    private static final int JOB_PAYLOAD_BYTES = 4 << 20;
+    private static final int JOB_PAYLOAD_BYTES = Thresholds.of(4 << 20, 800);
 
     private final StagedTables tables;
     private final TableJobs jobs;

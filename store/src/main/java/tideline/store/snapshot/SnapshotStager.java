@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.MalformedException;
+import tideline.record.Thresholds;
 import tideline.record.block.Block;
 import tideline.store.SnapshotInstaller;
 import tideline.store.rocks.Staging;
@@ -14,11 +15,12 @@ import tideline.store.run.Fold;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 import tideline.store.run.Run;
+import tideline.store.work.Workers;
 
 /** Turns the snapshots and blocks of one transfer into sorted files, which are ingested together. */
 public final class SnapshotStager implements SnapshotInstaller {
     /** Each file of writes overlaps every other, so they are few and large. */
-    private static final int FILE_BLOCK_BYTES = 16 << 20;
+    private static final int FILE_BLOCK_BYTES = Thresholds.of(16 << 20, 1_000);
 
     /** The store that it stages for. */
     public interface Target {
@@ -27,9 +29,6 @@ public final class SnapshotStager implements SnapshotInstaller {
         /** @param reclaimed the sources' reclaimed maps, which the store inherits */
         void install(Staging staging, ClockMap map, long highestStamp, ClockMap reclaimed);
     }
-
-    /** @param mergeBytes how much of the heap each thread may take, to merge the pages of a prepared snapshot */
-    public record Limits(int threads, long mergeBytes) {}
 
     private final Lineage lineage;
     private final Staging staging;
@@ -44,13 +43,18 @@ public final class SnapshotStager implements SnapshotInstaller {
     private long highestStamp;
     private boolean closed;
 
-    /** Takes over the staging. */
-    public SnapshotStager(Lineage lineage, ClockMap held, Staging staging, Limits limits, Target target) {
+    /**
+     * Takes over the staging and the workers.
+     *
+     * @param mergeBytes how much of the heap each worker may take, to merge the pages of a prepared snapshot
+     */
+    public SnapshotStager(
+            Lineage lineage, ClockMap held, Staging staging, Workers workers, long mergeBytes, Target target) {
         this.lineage = lineage;
         this.staging = staging;
         this.held = held;
-        this.jobs = new TableJobs(limits.threads());
-        this.mergeBytes = limits.mergeBytes();
+        this.jobs = new TableJobs(workers);
+        this.mergeBytes = mergeBytes;
         this.target = target;
     }
 

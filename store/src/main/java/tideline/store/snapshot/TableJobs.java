@@ -12,8 +12,8 @@ final class TableJobs implements AutoCloseable {
     private final Workers workers;
     private final Deque<Job> jobs = new ArrayDeque<>();
 
-    TableJobs(int threads) {
-        workers = new Workers("install", threads);
+    TableJobs(Workers workers) {
+        this.workers = workers;
     }
 
     /** @param write may be run again, if it fails */

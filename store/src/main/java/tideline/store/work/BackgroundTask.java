@@ -1,10 +1,6 @@
 package tideline.store.work;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tideline.record.DiskFullException;
 
 /**
@@ -15,26 +11,28 @@ import tideline.record.DiskFullException;
  * and the scrubber finds whatever is damaged.
  */
 public final class BackgroundTask implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(BackgroundTask.class);
+
     private static final long IDLE_MILLIS = 60_000;
     private static final long FIRST_PAUSE_MILLIS = 1_000;
 
+    private final StoreHost host;
     private final String name;
     private final Runnable work;
-    private final Semaphore requests = new Semaphore(0);
-    private final CountDownLatch closing = new CountDownLatch(1);
-    private final Thread thread;
-    private long pauseMillis = FIRST_PAUSE_MILLIS;
+    private final StoreHost.Runner runner;
+    private long nextPauseMillis = FIRST_PAUSE_MILLIS;
+    private long pausedUntilNanos;
     private volatile boolean isUnfinished;
 
-    public BackgroundTask(String name, Runnable work) {
+    public BackgroundTask(StoreHost host, String name, Runnable work) {
+        this.host = host;
         this.name = name;
         this.work = work;
-        thread = Thread.ofPlatform().name(name).daemon().start(this::run);
+        this.pausedUntilNanos = host.nanoTime();
+        this.runner = host.start(name, IDLE_MILLIS, this::attempt);
     }
 
     public void request() {
-        requests.release();
+        runner.wake();
     }
 
     /** For the work itself, when it has left something that must wait a little. */
@@ -44,48 +42,27 @@ public final class BackgroundTask implements AutoCloseable {
 
     @Override
     public void close() {
-        closing.countDown();
-        requests.release();
-        try {
-            thread.join();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        runner.close();
     }
 
-    private void run() {
-        try {
-            for (long restMillis = 0; awaitTurn(restMillis); ) {
-                restMillis = attempt();
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private boolean awaitTurn(long restMillis) throws InterruptedException {
-        if (restMillis > 0) {
-            return !closing.await(restMillis, TimeUnit.MILLISECONDS);
-        }
-        if (closing.getCount() > 0 && requests.tryAcquire(IDLE_MILLIS, TimeUnit.MILLISECONDS)) {
-            requests.drainPermits();
-        }
-        return closing.getCount() > 0;
-    }
-
-    /** Returns how long to rest before the next attempt, or 0 if none is needed. */
+    /** Returns how long it is until the next. */
     private long attempt() {
+        long pauseLeftMillis = TimeUnit.NANOSECONDS.toMillis(pausedUntilNanos - host.nanoTime());
+        if (pauseLeftMillis > 0) {
+            return pauseLeftMillis;
+        }
         isUnfinished = false;
         try {
             work.run();
         } catch (DiskFullException _) {
             isUnfinished = true;
         } catch (RuntimeException e) {
-            LOG.warn("{} failed, and will be tried again", name, e);
+            host.report(name, e);
             isUnfinished = true;
         }
-        long restMillis = isUnfinished ? pauseMillis : 0;
-        pauseMillis = Math.clamp(2 * restMillis, FIRST_PAUSE_MILLIS, IDLE_MILLIS);
-        return restMillis;
+        long pauseMillis = isUnfinished ? nextPauseMillis : 0;
+        pausedUntilNanos = host.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+        nextPauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, IDLE_MILLIS);
+        return isUnfinished ? pauseMillis : IDLE_MILLIS;
     }
 }

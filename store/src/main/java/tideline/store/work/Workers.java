@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -22,11 +23,22 @@ public final class Workers implements AutoCloseable {
     public static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final long IDLE_SECONDS = 5;
 
-    private final ThreadPoolExecutor pool;
+    private final ExecutorService pool;
+    private final int count;
+
+    /** Takes over a pool of so many threads. */
+    public Workers(ExecutorService pool, int count) {
+        this.pool = pool;
+        this.count = count;
+    }
 
     public Workers(String name, int count) {
+        this(lowPriorityPool(name, count), count);
+    }
+
+    private static ExecutorService lowPriorityPool(String name, int count) {
         ThreadFactory factory = Thread.ofPlatform().name(name + "-", 1).daemon().factory();
-        pool = new ThreadPoolExecutor(
+        var pool = new ThreadPoolExecutor(
                 count,
                 count,
                 IDLE_SECONDS,
@@ -37,6 +49,7 @@ public final class Workers implements AutoCloseable {
                     work.run();
                 }));
         pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     /** Throws whatever the task did. */
@@ -44,6 +57,9 @@ public final class Workers implements AutoCloseable {
         try {
             return task.join();
         } catch (CompletionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }
@@ -79,7 +95,7 @@ public final class Workers implements AutoCloseable {
     }
 
     public int count() {
-        return pool.getMaximumPoolSize();
+        return count;
     }
 
     /** Whether a task may as well stop. */

@@ -9,7 +9,7 @@ class BackgroundTaskTest {
     @Timeout(30)
     void workThatFailsIsTriedAgainWithoutBeingAsked() throws InterruptedException {
         CountDownLatch attempts = new CountDownLatch(2);
-        try (BackgroundTask task = new BackgroundTask("test", () -> {
+        try (BackgroundTask task = new BackgroundTask(new SystemHost(), "test", () -> {
             attempts.countDown();
             throw new IllegalStateException("optional work has failed");
         })) {

@@ -1,0 +1,115 @@
+package tideline.store.work;
+
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The machine that the store really runs on. */
+public class SystemHost implements StoreHost {
+    private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
+
+    @Override
+    public Workers workers(String name, int count) {
+        return new Workers(name, count);
+    }
+
+    @Override
+    public Runner start(String name, long firstMillis, LongSupplier work) {
+        return new ThreadRunner(name, firstMillis, work);
+    }
+
+    @Override
+    public Lock newLock() {
+        return new ReentrantLock(true);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return ThreadLocalRandom.current();
+    }
+
+    @Override
+    public RocksDB open(Options options, Path folder) throws RocksDBException {
+        return RocksDB.open(options, folder.toString());
+    }
+
+    @Override
+    public void beforeNewFile() {
+        // A real disk fails by itself.
+    }
+
+    @Override
+    public void report(String task, RuntimeException failure) {
+        LOG.warn("{} failed, and will be tried again", task, failure);
+    }
+
+    private static final class ThreadRunner implements Runner {
+        private final Semaphore wakings = new Semaphore(0);
+        private final Thread thread;
+        private volatile boolean closed;
+
+        ThreadRunner(String name, long firstMillis, LongSupplier work) {
+            thread = Thread.ofPlatform().name(name).daemon().start(() -> run(firstMillis, work));
+        }
+
+        @Override
+        public void wake() {
+            wakings.release();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            wake();
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+
+        private void run(long firstMillis, LongSupplier work) {
+            try {
+                for (long millis = firstMillis; sleep(millis); ) {
+                    millis = work.getAsLong();
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+
+        /** False once it is closed. */
+        private boolean sleep(long millis) throws InterruptedException {
+            if (!closed && wakings.tryAcquire(millis, TimeUnit.MILLISECONDS)) {
+                wakings.drainPermits();
+            }
+            return !closed;
+        }
+    }
+}
