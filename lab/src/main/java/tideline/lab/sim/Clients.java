@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -18,7 +19,6 @@ import tideline.sync.WriteOutcome;
 
 /** Makes edits of every kind to a few contended records, and checks each answer. No two values are the same. */
 final class Clients {
-    private static final List<String> FIELDS = List.of("a", "b", "c");
 
     /** Catch-ups and installs must not hold up a local write. Only a pause, or a slow disk, may. */
     private static final long PROMPT_MILLIS = 1_000;
@@ -28,6 +28,7 @@ final class Clients {
     private final RandomGenerator random;
     private final Set<Field> refused = new HashSet<>();
     private final List<ReplicaProcess> awaited = new ArrayList<>();
+    private List<String> fieldNames = List.of("a", "b", "c");
     private int records = 12;
     private int longestValue = 20;
     private long values;
@@ -42,6 +43,12 @@ final class Clients {
     void use(int records, int longestValue) {
         this.records = records;
         this.longestValue = longestValue;
+    }
+
+    void useFields(int count) {
+        fieldNames = IntStream.range(0, count)
+                .mapToObj(i -> Character.toString('a' + i))
+                .toList();
     }
 
     /** Sends one batch of random edits, unless the replica is down. */
@@ -132,7 +139,7 @@ final class Clients {
         Key key = new Key("defects", "D" + random.nextInt(1 + random.nextInt(records)));
         Op op = random.nextInt(10) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
         Merge merge = random.nextInt(4) == 0 ? Merge.LATEST : Merge.KEEP;
-        List<Field> fields = FIELDS.stream()
+        List<Field> fields = fieldNames.stream()
                 .filter(_ -> op != Op.DELETE && random.nextBoolean())
                 .map(name -> op == Op.PATCH && random.nextInt(8) == 0 ? Field.removal(name) : Field.of(name, value()))
                 .toList();

@@ -1,19 +1,67 @@
 package tideline.lab.sim;
 
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import tideline.log.Disk;
+import tideline.log.Salvage;
 import tideline.log.memory.MemoryDisk;
+import tideline.sync.local.Memo;
 
 /**
  * What outlives a process: its disk, the flushed part of its store, and what the audits know about them.
  *
+ * @param setAside earlier logs that were damaged, oldest first
  * @param held all that the disk is known to hold durably, and so must still hold at the next start
  * @param neverRestored whether it started empty, and has yet to catch up from a depot
  */
-record DiskImage(MemoryDisk disk, Contents store, WriteSet held, boolean neverRestored) {
+record DiskImage(MemoryDisk disk, StoreImage store, List<MemoryDisk> setAside, WriteSet held, boolean neverRestored) {
+    private static final int ZEROED_BYTES = 16;
+
     static DiskImage blank() {
-        return new DiskImage(new MemoryDisk(), Contents.EMPTY, WriteSet.EMPTY, true);
+        return new DiskImage(new MemoryDisk(), new StoreImage.Blank(), List.of(), WriteSet.EMPTY, true);
     }
 
     DiskImage copy() {
-        return new DiskImage(disk.copy(), store, held, neverRestored);
+        return new DiskImage(
+                disk.copy(),
+                store.copy(),
+                setAside.stream().map(MemoryDisk::copy).toList(),
+                held,
+                neverRestored);
+    }
+
+    DiskImage withoutStore() {
+        return new DiskImage(disk, new StoreImage.Blank(), setAside, held, neverRestored);
+    }
+
+    /** Zeroes some bytes of the log, and sets it aside as a server does that meets such damage when it starts. */
+    DiskImage withLogDamaged(Ledger ledger, RandomGenerator random) {
+        List<String> segments = disk.list().stream()
+                .filter(name -> name.matches("[0-9]+\\.(log|packed)"))
+                .toList();
+        if (segments.isEmpty()) {
+            return this;
+        }
+        MemoryDisk damaged = disk.copy();
+        int fromEnd = random.nextInt(1 + random.nextInt(segments.size()));
+        try (Disk.File segment = damaged.open(segments.get(segments.size() - 1 - fromEnd))) {
+            segment.write(random.nextLong(Math.max(1, segment.size() - ZEROED_BYTES)), new byte[ZEROED_BYTES]);
+            segment.sync();
+        }
+        if (fromEnd == 0) {
+            ledger.excuseUnrelatedPast(held);
+        }
+        MemoryDisk successor = new MemoryDisk();
+        if (Memo.load(damaged) instanceof Memo memo) {
+            memo.forNewLog().save(successor);
+        }
+        new Salvage(damaged).passLineageTo(successor);
+        return new DiskImage(
+                successor,
+                store,
+                Stream.concat(setAside.stream(), Stream.of(damaged)).toList(),
+                WriteSet.EMPTY,
+                neverRestored);
     }
 }

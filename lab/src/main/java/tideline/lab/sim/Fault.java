@@ -24,10 +24,18 @@ enum Fault {
     WIPE_DISK,
     RESTORE_DISK,
     CLONE_DISK,
-    JUMP_WALL_CLOCK;
+    JUMP_WALL_CLOCK,
+    /** Sixteen bytes of the log are zeroed while the replica is down. */
+    DAMAGE_LOG,
+    /** A file of a prepared snapshot, or of one that is being received, is lost or damaged. */
+    SPOIL_CACHE;
+
+    boolean needsShippedStore() {
+        return this == DAMAGE_LOG || this == SPOIL_CACHE;
+    }
 
     /** Whether it can destroy the only copy of an acknowledged write. */
     boolean destroysData() {
-        return this == WIPE_DISK || this == RESTORE_DISK;
+        return this == WIPE_DISK || this == RESTORE_DISK || this == DAMAGE_LOG;
     }
 }

@@ -2,6 +2,7 @@ package tideline.lab.sim;
 
 import static java.util.stream.Collectors.joining;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +40,8 @@ final class Fleet {
     private CatchUpMode trainsCatchUp = CatchUpMode.AUTO;
     private long reclaimAfterMillis = Settings.NEVER;
     private boolean preparesSnapshots;
+    private @Nullable Path storesFolder;
+    private int stores;
     private boolean narrating;
     private Tuning tuning = Tuning.DEFAULT;
     private int linkVersion = Versions.NEWEST;
@@ -78,6 +81,17 @@ final class Fleet {
     /** Whether the processes that start from now on keep snapshots prepared. */
     void prepareSnapshots(boolean prepares) {
         preparesSnapshots = prepares;
+    }
+
+    /** Blank disks get the shipped store from now on, each in a folder below this one. */
+    void keepStoresIn(Path folder) {
+        storesFolder = folder;
+    }
+
+    StoreImage newStore() {
+        return storesFolder == null
+                ? new StoreImage.Blank()
+                : new StoreImage.InFolder(storesFolder.resolve("store-" + stores++));
     }
 
     boolean preparesSnapshots() {

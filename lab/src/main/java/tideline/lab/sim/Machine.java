@@ -51,7 +51,11 @@ final class Machine implements VirtualLoop.Hardware {
             process = starting;
             execute(() -> {
                 try {
-                    starting.open();
+                    if (!starting.open()) {
+                        kill();
+                        image = image.withoutStore();
+                        restartSoon();
+                    }
                 } catch (DiskFullException _) {
                     // Making a new log, or finishing an install, takes room. The process exits, and is tried again.
                     kill();
@@ -91,6 +95,18 @@ final class Machine implements VirtualLoop.Hardware {
     void failNextSync() {
         syncMayFail = true;
         image.disk().failNextSync();
+    }
+
+    void damageLog() {
+        kill();
+        image = image.withLogDamaged(fleet.ledger(), random);
+    }
+
+    void spoilCache() {
+        kill();
+        if (image.store() instanceof StoreImage.InFolder store) {
+            store.spoilCache(random);
+        }
     }
 
     DiskImage backUp() {

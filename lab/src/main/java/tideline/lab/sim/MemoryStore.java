@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
@@ -21,14 +22,13 @@ import tideline.store.SnapshotChunk;
 import tideline.store.SnapshotCost;
 import tideline.store.SnapshotInstaller;
 import tideline.store.SnapshotReader;
-import tideline.store.Store;
 import tideline.store.View;
 
 /**
  * Stands in for RocksDB, with the shipped merge rules. Whatever a reader could see passes through here, so this is
  * where it is held against the {@link Ledger}: each write once, as it was made, and never without its past.
  */
-final class MemoryStore implements Store {
+final class MemoryStore implements AuditedStore {
     private static final int MOST_UNFLUSHED_WRITES = 100;
     private static final int PREPARED_CHUNKS_PER_LOSS = 50;
 
@@ -54,16 +54,28 @@ final class MemoryStore implements Store {
         this.flushed = onDisk;
     }
 
-    Contents shown() {
+    @Override
+    public Contents shown() {
         return shown;
     }
 
-    Contents onDisk() {
-        return flushed;
+    @Override
+    public WriteSet flushedWrites() {
+        return flushed.writes();
     }
 
-    /** Readers and installers that were not closed. In RocksDB each would pin disk space. */
-    int openSnapshots() {
+    /** Nothing is left to check, since each change is checked as it is made. */
+    @Override
+    public void audit() {}
+
+    /** RocksDB also flushes when it sees fit. */
+    @Override
+    public StoreImage image(RandomGenerator random) {
+        return new StoreImage.InMemory(random.nextInt(4) == 0 ? shown : flushed);
+    }
+
+    @Override
+    public int openSnapshots() {
         return openSnapshots;
     }
 
@@ -171,7 +183,8 @@ final class MemoryStore implements Store {
                 () -> ++preparedChunksRead % PREPARED_CHUNKS_PER_LOSS == 0);
     }
 
-    void prepareSnapshots(boolean prepares) {
+    @Override
+    public void prepareSnapshots(boolean prepares) {
         preparesSnapshots = prepares;
     }
 

@@ -30,7 +30,25 @@ enum Milestone {
     FORK_JOINED,
     POWER_CUT_MID_WRITE,
     FAILED_SYNC,
-    WRITE_REFUSED;
+    WRITE_REFUSED,
+
+    // These and all that follow need the shipped store.
+    PREPARED_INSTALLED,
+    PREPARED_AND_TRIMMED,
+    PREPARED_THEN_WHOLE,
+    CUT_INSIDE_A_SHARD,
+    CUT_INSIDE_A_ROW,
+    CUT_INSIDE_A_JOIN,
+    SECOND_PASS,
+    INSTALLED_DURING_A_SWEEP,
+    CRASHED_DURING_A_SWEEP,
+    FILE_COMPACTED,
+    LARGE_RECORD_READ,
+    LOG_SALVAGED;
+
+    boolean needsShippedStore() {
+        return compareTo(PREPARED_INSTALLED) >= 0;
+    }
 
     @Override
     public String toString() {

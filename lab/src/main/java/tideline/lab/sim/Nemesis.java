@@ -77,6 +77,8 @@ final class Nemesis {
             case RESTORE_DISK -> backUp(victim);
             case CLONE_DISK -> cloneDisk(victim);
             case JUMP_WALL_CLOCK -> jumpWallClock(victim);
+            case DAMAGE_LOG -> restartAfter(victim, victim::damageLog);
+            case SPOIL_CACHE -> restartAfter(victim, victim::spoilCache);
         };
         later(millis, () -> {
             fleet.tell(() -> "end of %s %s".formatted(fault, victim));

@@ -1,19 +1,15 @@
 package tideline.lab.sim;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tideline.log.LogLimits;
 import tideline.sync.CatchUpMode;
-import tideline.sync.Event;
 import tideline.sync.Settings;
 import tideline.sync.Tuning;
-import tideline.sync.wire.Message;
 import tideline.sync.wire.Versions;
 
 /**
@@ -59,26 +55,11 @@ final class RandomRun {
 
     private void run() {
         buildFleet();
-        watchForRot();
         List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> !fault.needsShippedStore())
                 .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 .toList();
-        Nemesis nemesis = new Nemesis(fleet, faults);
-        nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
-        if (random.nextBoolean()) {
-            nemesis.lieInWait();
-        }
-        load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
-        nemesis.stop();
-        fleet.tell(() -> "healing");
-        recoverUnderLoad();
-        if (faults.stream().anyMatch(Fault::destroysData)) {
-            fleet.converge();
-        } else {
-            fleet.convergeWithNothingLost();
-        }
-        fleet.convergence().requireRest();
-        fleet.ledger().countForks(fleet.tally());
+        new FaultsUnderLoad(fleet).run(faults);
     }
 
     private void buildFleet() {
@@ -120,23 +101,6 @@ final class RandomRun {
         }
     }
 
-    /** No fault here damages a file or a record, so every alarm is a false one. */
-    private void watchForRot() {
-        fleet.listen((machine, event) -> Violation.unless(
-                !(event instanceof Event.Diverged
-                        || event instanceof Event.LogDamaged
-                        || event instanceof Event.LineageDamaged),
-                "a false alarm from %s: %s",
-                machine,
-                event));
-        fleet.network().eavesdrop((_, _, message) -> {
-            if (message instanceof Message.RangeDigest digest
-                    && !digest.changed().isEmpty()) {
-                fleet.tally().count(Milestone.COMPARED_AMID_WRITES);
-            }
-        });
-    }
-
     private static List<String> peersOf(int depot, List<String> depots, Topology topology) {
         int last = depots.size() - 1;
         return switch (topology) {
@@ -160,22 +124,6 @@ final class RandomRun {
                 oneOf(10_000, 10_000, 30_000, 600_000),
                 logsAreRoomy ? 1 << 30 : oneOf(Overflows.TINY_LOG_BYTES, 20_000, 1 << 30),
                 oneOf(500, 4_000));
-    }
-
-    /** A real fleet's writes never stop, so recovery must not need them to, unless they are more than it can carry. */
-    private void recoverUnderLoad() {
-        Overflows overflows = new Overflows(fleet);
-        fleet.endFaults();
-        load(fleet.nowMillis() + 60_000, fleet.convergence()::allSayCurrent);
-        Violation.unless(overflows.explainAllLag(), "no recovery within a minute under load:%n%s", fleet);
-    }
-
-    private void load(long untilMillis, BooleanSupplier enough) {
-        int longestGapMillis = oneOf(300, 1_000, 4_000);
-        while (fleet.nowMillis() < untilMillis && !enough.getAsBoolean()) {
-            fleet.clients().write(fleet.anyMachine(), random.nextInt(300) == 0 ? 120 : oneOf(1, 1, 1, 2, 6));
-            fleet.runFor(Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 5 : longestGapMillis)));
-        }
     }
 
     private void describe(Machine machine) {

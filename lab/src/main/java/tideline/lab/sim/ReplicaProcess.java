@@ -1,10 +1,12 @@
 package tideline.lab.sim;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.log.Log;
+import tideline.log.Salvage;
 import tideline.log.memory.MemoryDisk;
 import tideline.record.DiskFullException;
 import tideline.sync.Event;
@@ -23,7 +25,7 @@ final class ReplicaProcess {
     private final DiskImage atStart;
     private final Lineage lineage = new Lineage();
     private final VirtualLoop loop;
-    private final MemoryStore store;
+    private final AuditedStore store;
     private final StateAudit stateAudit;
     private @Nullable Log log;
     private @Nullable StorageAudit storageAudit;
@@ -35,14 +37,21 @@ final class ReplicaProcess {
         this.machine = machine;
         this.atStart = atStart;
         loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
-        int batchLimitBytes = BATCH_LIMITS_BYTES[fleet.random().nextInt(BATCH_LIMITS_BYTES.length)];
-        store = new MemoryStore(fleet.ledger(), lineage, atStart.store(), batchLimitBytes, this::touchDisk);
-        store.prepareSnapshots(fleet.preparesSnapshots());
+        store = switch (atStart.store() instanceof StoreImage.Blank ? fleet.newStore() : atStart.store()) {
+            case StoreImage.Blank() -> inMemory(Contents.EMPTY);
+            case StoreImage.InMemory(var flushed) -> inMemory(flushed);
+            case StoreImage.InFolder(var folder) -> new ShippedStore(folder, fleet, machine, loop, lineage);
+        };
         stateAudit = new StateAudit(fleet.ledger(), machine.settings(), atStart.neverRestored());
     }
 
-    void open() {
+    /** False if the store cannot be used with this log. */
+    boolean open() {
         log = Log.open(atStart.disk(), lineage, machine.limits());
+        if (!lineage.knows(store.applied()) && !atStart.setAside().isEmpty()) {
+            return false;
+        }
+        store.prepareSnapshots(fleet.preparesSnapshots());
         storageAudit = new StorageAudit(fleet.ledger(), machine.settings().name(), log, store, atStart.held());
         Host host = new Host(
                 loop,
@@ -50,10 +59,12 @@ final class ReplicaProcess {
                 Revocations.NONE,
                 new SplittableRandom(fleet.random().nextLong()),
                 this::note);
-        replica = Replica.open(machine.settings(), host, new Storage(atStart.disk(), lineage, log, store));
+        List<Salvage> salvage = atStart.setAside().stream().map(Salvage::new).toList();
+        replica = Replica.open(machine.settings(), host, new Storage(atStart.disk(), lineage, log, store, salvage));
         storageAudit.check();
         fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
         replica.start();
+        return true;
     }
 
     /** Time alone can make a state untrue, so this also runs before each step. */
@@ -65,14 +76,14 @@ final class ReplicaProcess {
 
     /** What would be on the disk if the process died now. */
     DiskImage image() {
-        // RocksDB also flushes when it sees fit.
-        Contents flushed = fleet.random().nextInt(4) == 0 ? store.shown() : store.onDisk();
-        return new DiskImage(atStart.disk(), flushed, held(), stateAudit.neverRestored());
+        return new DiskImage(
+                atStart.disk(), store.image(fleet.random()), atStart.setAside(), held(), stateAudit.neverRestored());
     }
 
     void end() {
         ended = true;
         loop.kill();
+        store.close();
     }
 
     boolean hasEnded() {
@@ -107,12 +118,17 @@ final class ReplicaProcess {
         return Objects.requireNonNull(log);
     }
 
-    MemoryStore store() {
+    AuditedStore store() {
         return store;
     }
 
     Replica replica() {
         return Objects.requireNonNull(replica);
+    }
+
+    private MemoryStore inMemory(Contents flushed) {
+        int batchLimitBytes = BATCH_LIMITS_BYTES[fleet.random().nextInt(BATCH_LIMITS_BYTES.length)];
+        return new MemoryStore(fleet.ledger(), lineage, flushed, batchLimitBytes, this::touchDisk);
     }
 
     private Connection dial(String address, Connection.Listener listener) {

@@ -9,10 +9,10 @@ import java.util.function.LongConsumer;
 
 /** Runs a range of seeds on several threads, a world to a thread, and adds up what they reached. */
 final class Seeds {
-    record Failure(long seed, Throwable cause) {
+    record Failure(Simulation simulation, long seed, Throwable cause) {
         @Override
         public String toString() {
-            return "seed %d: %s%nreplay: bin/tideline simulate --seed %d --seeds 1".formatted(seed, cause, seed);
+            return "seed %d: %s%nreplay: %s --seed %d --seeds 1".formatted(seed, cause, simulation.command(), seed);
         }
     }
 
@@ -25,14 +25,15 @@ final class Seeds {
     private Seeds() {}
 
     /** Prints each failure as it happens, and starts no more seeds once {@code mostFailures} have failed. */
-    static Seeds run(long first, long count, int threads, int mostFailures, LongConsumer progress) {
+    static Seeds run(
+            Simulation simulation, long first, long count, int threads, int mostFailures, LongConsumer progress) {
         Seeds seeds = new Seeds();
         AtomicLong started = new AtomicLong();
         Runnable worker = () -> {
             for (long i = started.getAndIncrement();
                     i < count && seeds.failures().size() < mostFailures;
                     i = started.getAndIncrement()) {
-                seeds.runOne(first + i);
+                seeds.runOne(simulation, first + i);
                 progress.accept(i + 1);
             }
         };
@@ -64,11 +65,11 @@ final class Seeds {
         return simulatedMillis;
     }
 
-    private void runOne(long seed) {
+    private void runOne(Simulation simulation, long seed) {
         try {
-            passed(RandomRun.run(new Fleet(seed)));
+            passed(simulation.run(new Fleet(seed)));
         } catch (Violation | RuntimeException cause) {
-            failed(new Failure(seed, cause));
+            failed(new Failure(simulation, seed, cause));
         }
     }
 

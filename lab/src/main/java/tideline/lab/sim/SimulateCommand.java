@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
@@ -16,9 +17,6 @@ import picocli.CommandLine.Option;
         showDefaultValues = true,
         description = "Runs the shipped protocol and log on virtual time, network and disk, under random faults.")
 public final class SimulateCommand implements Callable<Integer> {
-    /** With this many, a milestone that was never reached means that the simulator has lost its teeth. */
-    private static final long ENOUGH_SEEDS_TO_REACH_ALL = 200;
-
     @Option(names = "--seed", description = "The first seed. A fresh one unless given.")
     long firstSeed = RandomGenerator.getDefault().nextLong(1_000_000_000_000L);
 
@@ -30,6 +28,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(names = "--failures", description = "Stop after this many have failed.")
     int mostFailures = 1;
+
+    @Option(names = "--store", description = "Run the shipped store too, on RocksDB, in place of a quicker stand-in.")
+    boolean runsStore;
 
     @Option(names = "--messages", description = "In a single seed's story, show every message too.")
     boolean showsMessages;
@@ -59,11 +60,18 @@ public final class SimulateCommand implements Callable<Integer> {
         }
         System.err.printf("seeds %d to %d%n", firstSeed, firstSeed + count - 1);
         long startedNanos = System.nanoTime();
-        Seeds seeds = Seeds.run(firstSeed, count, threads, mostFailures, this::showProgress);
+        Seeds seeds = Seeds.run(simulation(), firstSeed, count, threads, mostFailures, this::showProgress);
         System.out.println(summary(seeds, (System.nanoTime() - startedNanos) / 1_000_000_000));
-        boolean toothless = count >= ENOUGH_SEEDS_TO_REACH_ALL
-                && !seeds.tally().neverReached().isEmpty();
+        List<Milestone> missed = seeds.tally().neverReached(simulation());
+        boolean toothless = seeds.clean() >= simulation().enoughSeeds && !missed.isEmpty();
+        if (toothless) {
+            System.err.println("never reached: " + missed);
+        }
         return seeds.failures().isEmpty() && !toothless ? 0 : 1;
+    }
+
+    private Simulation simulation() {
+        return runsStore ? Simulation.STORE : Simulation.PROTOCOL;
     }
 
     private void replay() {
@@ -72,7 +80,7 @@ public final class SimulateCommand implements Callable<Integer> {
         if (showsMessages) {
             fleet.network().eavesdrop((from, to, message) -> fleet.tell(() -> from + " > " + to + "  " + message));
         }
-        RandomRun.run(fleet);
+        simulation().run(fleet);
         System.out.printf("clean, with fingerprint %016x%n", fleet.timeline().fingerprint());
     }
 

@@ -20,7 +20,7 @@ final class StorageAudit {
     private final Ledger ledger;
     private final String name;
     private final Log log;
-    private final MemoryStore store;
+    private final AuditedStore store;
     private final Coverage nothing = new Coverage(new Lineage(), ClockMap.EMPTY);
 
     /** The number of the write at each position, from {@code firstPosition}. */
@@ -34,7 +34,7 @@ final class StorageAudit {
     private ClockMap checkedApplied = ClockMap.EMPTY;
 
     /** @param held what this disk was known to hold before the process started */
-    StorageAudit(Ledger ledger, String name, Log log, MemoryStore store, WriteSet held) {
+    StorageAudit(Ledger ledger, String name, Log log, AuditedStore store, WriteSet held) {
         this.ledger = ledger;
         this.name = name;
         this.log = log;
@@ -69,6 +69,7 @@ final class StorageAudit {
             checkShown();
             checkedApplied = store.applied();
         }
+        store.audit();
     }
 
     private void readNewWrites(Extent extent) {
@@ -115,7 +116,7 @@ final class StorageAudit {
         if (checkedExtent == null || !extent.oldest().equals(checkedExtent.oldest())) {
             belowCutoff = ledger.claimedBy(extent.oldest());
         }
-        ledger.requireWithin(held, inLog.plus(store.onDisk().writes()), "the newest map says more than the disk holds");
+        ledger.requireWithin(held, inLog.plus(store.flushedWrites()), "the newest map says more than the disk holds");
         ledger.requireWithin(held, inLog.plus(belowCutoff), "writes above the cutoff are not in the log");
         ledger.requireWithin(inLog.plus(belowCutoff), held, "the newest map is behind the log");
     }
@@ -125,6 +126,6 @@ final class StorageAudit {
         WriteSet claimed = ledger.claimedBy(store.applied());
         ledger.requireWithin(claimed, shown, "the applied map says more than readers see");
         ledger.requireWithin(shown, claimed, "readers see more than the applied map says");
-        ledger.requireWithin(shown, inLog.plus(store.onDisk().writes()), "readers see writes that are not durable");
+        ledger.requireWithin(shown, inLog.plus(store.flushedWrites()), "readers see writes that are not durable");
     }
 }

@@ -21,6 +21,10 @@ final class Tally {
         add(milestone, 1);
     }
 
+    void countIf(boolean isReached, Milestone milestone) {
+        add(milestone, isReached ? 1 : 0);
+    }
+
     void count(Event event) {
         if (event instanceof Event.VerdictGiven given) {
             count(milestoneOf(given.verdict().kind()));
@@ -47,6 +51,8 @@ final class Tally {
             count(Milestone.LEASE_BROKEN);
         } else if (event instanceof Event.SentOn) {
             count(Milestone.TRAIN_SENT_ON);
+        } else if (event instanceof Event.Salvaged) {
+            count(Milestone.LOG_SALVAGED);
         } else if (event instanceof Event.OldDisk) {
             count(Milestone.OLD_DISK_NOTICED);
         }
@@ -71,8 +77,11 @@ final class Tally {
                 .sum();
     }
 
-    List<Milestone> neverReached() {
-        return counts.keySet().stream().filter(milestone -> of(milestone) == 0).toList();
+    List<Milestone> neverReached(Simulation simulation) {
+        return counts.keySet().stream()
+                .filter(simulation::shouldReach)
+                .filter(milestone -> of(milestone) == 0)
+                .toList();
     }
 
     Map<Milestone, Long> counts() {

@@ -9,10 +9,11 @@ import org.junit.jupiter.api.Test;
 class RandomRunTest {
     @Test
     void everyPromiseHoldsUnderRandomFaultsAndEveryMilestoneIsReached() {
-        Seeds seeds = Seeds.run(1, 300, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+        Seeds seeds =
+                Seeds.run(Simulation.PROTOCOL, 1, 300, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
 
         assertEquals(List.of(), seeds.failures());
-        assertEquals(List.of(), seeds.tally().neverReached());
+        assertEquals(List.of(), seeds.tally().neverReached(Simulation.PROTOCOL));
     }
 
     @Test

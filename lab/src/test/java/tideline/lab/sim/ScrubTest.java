@@ -85,7 +85,7 @@ class ScrubTest extends Script {
         keepWriting(depot, train);
         Machine wrong = fleet.random().nextBoolean() ? depot : train;
 
-        wrong.process().store().plant(QUIET, RecordState.EMPTY);
+        ((MemoryStore) wrong.process().store()).plant(QUIET, RecordState.EMPTY);
 
         assertBothNameTheQuietRecord();
     }
@@ -97,7 +97,7 @@ class ScrubTest extends Script {
         fleet.converge();
         keepWriting(depot, train);
 
-        depot.process().store().plant(QUIET, old);
+        ((MemoryStore) depot.process().store()).plant(QUIET, old);
 
         assertBothNameTheQuietRecord();
     }
