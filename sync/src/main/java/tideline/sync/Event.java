@@ -1,5 +1,6 @@
 package tideline.sync;
 
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Verdict;
 import tideline.sync.staging.Failure;
 import tideline.sync.wire.KeyInterval;
@@ -48,6 +49,9 @@ public sealed interface Event {
 
     /** A busy depot sent this train on to another. */
     record SentOn(String peer) implements Event {}
+
+    /** This train now gets the fleet's writes from a neighbour, or if that is null, no longer does. */
+    record Following(@Nullable String neighbour, String reason) implements Event {}
 
     record StateChanged(State state) implements Event {}
 
@@ -99,6 +103,8 @@ public sealed interface Event {
             case TransferDiscarded(var cause) -> "a half-received snapshot was thrown away: " + cause.reason();
             case Reclaimed(var millis) -> "reclaiming the removals of more than %d s ago".formatted(millis / 1000);
             case SentOn(var peer) -> peer + " is busy, so trying another depot";
+            case Following(var neighbour, var reason) ->
+                "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
             case LogDamaged(var through, var repaired) ->

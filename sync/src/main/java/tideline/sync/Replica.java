@@ -117,6 +117,11 @@ public final class Replica {
         return links.accept(connection);
     }
 
+    /** The addresses of the trains that are on the local network now, in place of those that were found before. */
+    public void neighboursFound(List<String> addresses) {
+        links.neighboursFound(addresses);
+    }
+
     /** Saves all of the edits or none, in order. They queue without bound, so the caller must bound what it admits. */
     public void write(List<Edit> edits, Consumer<WriteOutcome> done) {
         sink.committer().write(edits, done);
@@ -133,7 +138,7 @@ public final class Replica {
 
     /** For a write of this replica's. */
     public Runnable whenOnPeer(Tag tag, Runnable then) {
-        return waiters.await(() -> source.confirmations().covers(tag), then);
+        return waiters.await(() -> source.confirmations().isOnPeer(tag), then);
     }
 
     /** Whether a peer that is linked now is known to hold all these writes. */
@@ -172,6 +177,7 @@ public final class Replica {
                 state(),
                 standing.currentAsOfMillis(),
                 links.isDepotCutOff(),
+                links.source(),
                 maps().newest().size(),
                 source.confirmations().unsentWrites(),
                 Math.max(0, Stamps.millis(counters.highestStampReceived) - wallMillis),

@@ -9,7 +9,8 @@ import tideline.record.Key;
  *
  * @param currentAsOfMillis wall time up to which it holds all that its depots announced, or null if never yet
  * @param depotCutOff whether a train's depot has peers and can reach none of them
- * @param unsentWrites this replica's writes that no peer has confirmed
+ * @param source the peer that a train gets the fleet's writes from, which is its depot or a neighbour
+ * @param unsentWrites this replica's writes that no peer has confirmed, not counting a train's neighbours
  * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
  * @param linkVersion the newest version of the protocol that it speaks
  * @param minPeerVersion the oldest that it serves
@@ -21,6 +22,7 @@ public record Status(
         State state,
         @Nullable Long currentAsOfMillis,
         boolean depotCutOff,
+        @Nullable String source,
         int clockMapEntries,
         long unsentWrites,
         long stampsAheadMillis,
@@ -90,9 +92,10 @@ public record Status(
      *
      * @param peer its name, or its address if it has never answered
      * @param version of the protocol, as the two ends agreed
-     * @param streaming false for a link between depots that is only standing by
+     * @param streaming false for a link that is only standing by
      * @param verdict the last that the peer gave this replica
      * @param method how the missing writes are coming, and {@code methodReason} why, in words
+     * @param peerFollows the neighbour that the peer gets its writes from, if it is such a train
      * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
      * @param clockSkewMillis how far the peer's wall clock is ahead of this one
      * @param downReason why the last link or attempt ended, if there is no link now
@@ -114,6 +117,7 @@ public record Status(
             long peerMissingWrites,
             @Nullable Long peerEtaSeconds,
             long peerUnsentWrites,
+            @Nullable String peerFollows,
             @Nullable Long bytesPerSecond,
             long silentMillis,
             long clockSkewMillis,
@@ -121,8 +125,8 @@ public record Status(
 
         public static Link down(String peer, @Nullable String reason) {
             return new Link(
-                    peer, null, false, null, false, null, null, null, null, 0, null, null, null, 0, null, 0, null, 0, 0,
-                    reason);
+                    peer, null, false, null, false, null, null, null, null, 0, null, null, null, 0, null, 0, null, null,
+                    0, 0, reason);
         }
     }
 

@@ -66,6 +66,13 @@ public final class ServeCommand implements Callable<Integer> {
     @Option(names = "--peer", split = ",", paramLabel = "HOST:PORT", description = "A depot; repeat it, best first.")
     List<String> peers = new ArrayList<>();
 
+    @Option(
+            names = "--neighbour",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Another train to exchange writes with; repeatable. auto finds those on the local network.")
+    List<String> neighbours = new ArrayList<>();
+
     @Option(names = "--fleet", paramLabel = "NAME", description = "Refuses the replicas of any other fleet.")
     @Nullable
     String fleet;
@@ -193,12 +200,30 @@ public final class ServeCommand implements Callable<Integer> {
                                 .distinct()
                                 .toList(),
                         fleet == null ? null : parse("--fleet", fleet, text -> Names.require("fleet", text)))
+                .withNeighbours(neighbours())
                 .withMinPeerVersion(minPeerVersion)
                 .withReclaimAfter(
                         reclaimAfter == null
                                 ? Settings.NEVER
                                 : period("--reclaim-after", reclaimAfter).toMillis())
                 .withTuning(Tuning.DEFAULT.withScrubRate(parse("--scrub-rate", scrubRate, Units::bytes)));
+    }
+
+    private List<String> neighbours() {
+        if (!neighbours.isEmpty() && role == Role.DEPOT) {
+            throw new ParameterException(command.commandLine(), "--neighbour is for trains; a depot takes --peer");
+        }
+        if (neighbours.contains(Settings.AUTO) && tls == null && fleet == null) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--neighbour auto needs --tls or --fleet, to tell this fleet's trains from others");
+        }
+        return neighbours.stream()
+                .map(text -> text.equals(Settings.AUTO)
+                        ? text
+                        : parse("--neighbour", text, Address::parse).toString())
+                .distinct()
+                .toList();
     }
 
     private Duration period(String flag, String text) {

@@ -110,6 +110,7 @@ final class Clients {
         ledger.requireWithin(written, machine.held(), "a write was acknowledged before it was durable");
         ledger.requireWithin(written, machine.shown(), "a write was acknowledged before it was readable");
         saved = saved.plus(written);
+        machine.process().noteSaved(written);
         if (random.nextInt(4) == 0) {
             waitFor(machine, tags.getLast(), written);
         }

@@ -8,6 +8,10 @@ enum Fault {
     TUNNEL,
     /** All the trains come out of one tunnel together. */
     STORM,
+    /** A train loses every depot, but not its neighbours. */
+    LOSE_DEPOTS,
+    /** So do all the trains. */
+    CUT_YARD_LINK,
     SLOW_ROUTE,
     LOSSY_ROUTE,
     /** All of one machine's connections, or of two machines', squeeze through one link, whose rate then changes. */

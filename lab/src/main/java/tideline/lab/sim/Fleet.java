@@ -37,6 +37,7 @@ final class Fleet {
     private final Map<String, Machine> byAddress = new HashMap<>();
     private LogLimits limits = new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 4096);
     private @Nullable String fleetName;
+    private List<String> neighbours = List.of();
     private CatchUpMode trainsCatchUp = CatchUpMode.AUTO;
     private long reclaimAfterMillis = Settings.NEVER;
     private boolean preparesSnapshots;
@@ -66,6 +67,11 @@ final class Fleet {
     /** The newest version of the protocol that is spoken by the machines that are added from now on. */
     void speak(int version) {
         linkVersion = version;
+    }
+
+    /** For the trains that are added from now on, each of which leaves itself out. */
+    void neighbours(List<String> addresses) {
+        neighbours = addresses;
     }
 
     /** For the trains that are added from now on. */
@@ -197,6 +203,19 @@ final class Fleet {
         return machines.get(random.nextInt(machines.size()));
     }
 
+    List<Machine> machinesThatAre(Role role) {
+        return machines.stream()
+                .filter(machine -> machine.settings().role() == role)
+                .toList();
+    }
+
+    /** These trains lose every depot, but not each other. Returns what undoes it. */
+    Runnable cutOffFromDepots(List<Machine> trains) {
+        List<Runnable> undo = new ArrayList<>();
+        machinesThatAre(Role.DEPOT).forEach(depot -> trains.forEach(train -> undo.add(network.separate(train, depot))));
+        return () -> undo.forEach(Runnable::run);
+    }
+
     List<Machine> machines() {
         return machines;
     }
@@ -241,6 +260,11 @@ final class Fleet {
                 role,
                 name,
                 List.of(peers),
+                role == Role.TRAIN
+                        ? neighbours.stream()
+                                .filter(other -> !other.equals(name))
+                                .toList()
+                        : List.of(),
                 fleetName,
                 mode,
                 reclaimAfterMillis,

@@ -21,6 +21,7 @@ final class Hearsay {
     private record Owed(WriteSet writes, long dueMillis, boolean needsStream, boolean vouches) {}
 
     private final Role peerRole;
+    private final boolean isTrainsOwnDepot;
 
     /** In the order in which they fall due. */
     private final List<Owed> owed = new ArrayList<>();
@@ -36,7 +37,8 @@ final class Hearsay {
     private boolean peerIsRestoring;
     private boolean vouched;
 
-    Hearsay(Role peerRole) {
+    Hearsay(Role ownRole, Role peerRole) {
+        isTrainsOwnDepot = ownRole == Role.TRAIN && peerRole == Role.DEPOT;
         this.peerRole = peerRole;
     }
 
@@ -122,8 +124,9 @@ final class Hearsay {
         return isOverdue(nowMillis) ? owed.getFirst().writes() : WriteSet.EMPTY;
     }
 
+    /** A train answers for all that its depot says, even while its writes come from a neighbour. */
     private boolean isStreaming() {
-        return weWantStream || peerWantsStream;
+        return isTrainsOwnDepot || weWantStream || peerWantsStream;
     }
 
     private void lapse() {

@@ -14,6 +14,7 @@ import tideline.record.Key;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.merge.RecordState;
+import tideline.sync.Role;
 
 /** The simulator's own record of every write ever made, which no crash or wipe can touch. */
 final class Ledger {
@@ -29,6 +30,7 @@ final class Ledger {
 
     private WriteSet onSomeDisk = WriteSet.EMPTY;
     private WriteSet onSecondDisk = WriteSet.EMPTY;
+    private WriteSet onDepot = WriteSet.EMPTY;
 
     /** Notes writes that are about to be logged. If the disk refuses them, their tags are free again. */
     void propose(List<Write> writes, String writer, WriteSet shown) {
@@ -60,7 +62,8 @@ final class Ledger {
     }
 
     /** Notes that a disk has come to hold writes that it did not hold before. */
-    void reachedDisk(WriteSet writes) {
+    void reachedDisk(WriteSet writes, Role role) {
+        onDepot = role == Role.DEPOT ? onDepot.plus(writes) : onDepot;
         onSecondDisk = onSecondDisk.plus(writes.within(onSomeDisk));
         onSomeDisk = onSomeDisk.plus(writes);
     }
@@ -68,6 +71,11 @@ final class Ledger {
     /** The writes that some peer of their writer's has had, durably, at some time. */
     WriteSet onSecondDisk() {
         return onSecondDisk;
+    }
+
+    /** The writes that some depot has had, durably, at some time. */
+    WriteSet onDepot() {
+        return onDepot;
     }
 
     /** The number of a write, which must be just what its origin made. */

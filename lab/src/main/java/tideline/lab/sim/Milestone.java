@@ -24,6 +24,9 @@ enum Milestone {
     TRANSFER_STALE,
     LEASE_BROKEN,
     TRAIN_SENT_ON,
+    FOLLOWED_NEIGHBOUR,
+    /** A train gave a depot writes of another train's that no depot had. */
+    DELIVERED_FOR_NEIGHBOUR,
     OLD_DISK_NOTICED,
     COMPARED_AMID_WRITES,
     FORK,

@@ -38,6 +38,7 @@ final class Nemesis {
                 case Message.Offer _, Message.SnapshotSent _, Message.Estimate _, Message.PlanChosen _ -> 4;
                 case Message.Chunk _, Message.Ancestry _ -> 15;
                 case Message.Ruling _, Message.Common _ -> 60;
+                case Message.TreePlace _ -> 300;
                 default -> 0;
             };
             if (odds > 0 && random.nextInt(odds) == 0) {
@@ -62,6 +63,8 @@ final class Nemesis {
             case SEPARATE_PAIR -> network.separate(victim, other);
             case TUNNEL -> network.isolate(victim);
             case STORM -> isolateTrains();
+            case LOSE_DEPOTS -> fleet.cutOffFromDepots(List.of(pick(fleet.machinesThatAre(Role.TRAIN))));
+            case CUT_YARD_LINK -> fleet.cutOffFromDepots(fleet.machinesThatAre(Role.TRAIN));
             case SLOW_ROUTE -> slowRoute(victim, other);
             case LOSSY_ROUTE -> lossyRoute(victim, peerOf(victim, other));
             case SHARED_LINK -> sharedLink(random.nextBoolean() ? List.of(victim) : List.of(victim, other), millis);
@@ -97,8 +100,7 @@ final class Nemesis {
     }
 
     private Runnable isolateTrains() {
-        List<Runnable> exits = fleet.machines().stream()
-                .filter(machine -> machine.settings().role() == Role.TRAIN)
+        List<Runnable> exits = fleet.machinesThatAre(Role.TRAIN).stream()
                 .map(fleet.network()::isolate)
                 .toList();
         return () -> exits.forEach(Runnable::run);

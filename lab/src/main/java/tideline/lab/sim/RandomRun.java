@@ -38,6 +38,9 @@ final class RandomRun {
     /** Never in a mixed fleet, where an old replica that falls below the reclaimed map is rightly served no more. */
     private final boolean reclaims;
 
+    /** Some of the trains, or all, are told of each other. */
+    private final boolean hasNeighbours;
+
     private RandomRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
@@ -45,6 +48,7 @@ final class RandomRun {
         this.isCrowded = random.nextInt(8) == 0;
         this.isMixed = random.nextInt(4) == 0;
         this.reclaims = !isMixed && random.nextInt(3) > 0;
+        this.hasNeighbours = random.nextBoolean();
     }
 
     /** @throws Violation if a check fails */
@@ -90,13 +94,16 @@ final class RandomRun {
             chooseNextMachine();
             describe(fleet.addDepot(depots.get(i), peers.toArray(String[]::new)));
         }
-        for (int train = isCrowded ? 6 : random.nextInt(1, 5); train > 0; train--) {
+        int trains = isCrowded ? 6 : hasNeighbours ? random.nextInt(2, 7) : random.nextInt(1, 5);
+        boolean allMeet = random.nextBoolean();
+        for (int train = trains; train > 0; train--) {
             List<String> preferred = new ArrayList<>(depots);
             if (!isCrowded) {
                 Collections.shuffle(preferred, random);
                 preferred = preferred.subList(0, 1 + random.nextInt(depots.size()));
             }
-            chooseNextMachine();
+            boolean isOld = chooseNextMachine();
+            fleet.neighbours(hasNeighbours && !isOld ? anyNeighbours(trains, allMeet) : List.of());
             describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
     }
@@ -111,11 +118,26 @@ final class RandomRun {
         };
     }
 
-    private void chooseNextMachine() {
+    /** Some lists are one-sided, some are empty, and now and then an operator has put a depot in one. */
+    private List<String> anyNeighbours(int trains, boolean allMeet) {
+        List<String> neighbours = new ArrayList<>();
+        IntStream.rangeClosed(1, trains)
+                .filter(_ -> allMeet || random.nextInt(5) < 2)
+                .forEach(number -> neighbours.add("train-" + number));
+        if (random.nextInt(20) == 0) {
+            neighbours.add("depot-1");
+        }
+        return neighbours;
+    }
+
+    /** Returns whether it is of the oldest release. */
+    private boolean chooseNextMachine() {
         fleet.limitLogs(anyLimits());
         fleet.reclaimAfter(reclaims ? oneOf(0, 2_000, 2_000, 10_000, 10_000) : Settings.NEVER);
         fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
-        fleet.speak(isMixed && random.nextBoolean() ? Versions.OLDEST : Versions.NEWEST);
+        boolean isOld = isMixed && random.nextBoolean();
+        fleet.speak(isOld ? Versions.OLDEST : Versions.NEWEST);
+        return isOld;
     }
 
     /** So small that the log is being truncated for most of the run. */

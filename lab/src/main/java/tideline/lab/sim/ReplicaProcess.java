@@ -30,6 +30,7 @@ final class ReplicaProcess {
     private @Nullable Log log;
     private @Nullable StorageAudit storageAudit;
     private @Nullable Replica replica;
+    private WriteSet saved = WriteSet.EMPTY;
     private boolean ended;
 
     ReplicaProcess(Fleet fleet, Machine machine, DiskImage atStart) {
@@ -52,7 +53,7 @@ final class ReplicaProcess {
             return false;
         }
         store.prepareSnapshots(fleet.preparesSnapshots());
-        storageAudit = new StorageAudit(fleet.ledger(), machine.settings().name(), log, store, atStart.held());
+        storageAudit = new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held());
         Host host = new Host(
                 loop,
                 this::dial,
@@ -94,8 +95,17 @@ final class ReplicaProcess {
         return storageAudit == null ? atStart.held() : storageAudit.held();
     }
 
+    /** The writes that this process has acknowledged. */
+    WriteSet saved() {
+        return saved;
+    }
+
+    void noteSaved(WriteSet writes) {
+        saved = saved.plus(writes);
+    }
+
     Tap tap(Machine peer) {
-        return new Tap(fleet.ledger(), this, peer);
+        return new Tap(fleet, this, machine, peer);
     }
 
     WriteSet backlogOwedByOthersThan(Hearsay link) {

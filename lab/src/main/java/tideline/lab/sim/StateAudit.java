@@ -20,8 +20,12 @@ final class StateAudit {
     }
 
     Hearsay listenTo(Role peerRole) {
-        links.add(new Hearsay(peerRole));
-        return links.getLast();
+        Hearsay link = new Hearsay(settings.role(), peerRole);
+        // What a neighbour says has no bearing on the state.
+        if (settings.role() == Role.DEPOT || peerRole == Role.DEPOT) {
+            links.add(link);
+        }
+        return link;
     }
 
     /** Whether the disk started empty, and has yet to catch up from a depot that is not restoring. */

@@ -11,6 +11,8 @@ import tideline.log.Log;
 import tideline.log.Read;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.sync.Role;
+import tideline.sync.Settings;
 
 /**
  * Holds one process's maps against what its log and store really contain, after every step that moved either. It reads
@@ -19,6 +21,7 @@ import tideline.record.block.Block;
 final class StorageAudit {
     private final Ledger ledger;
     private final String name;
+    private final Role role;
     private final Log log;
     private final AuditedStore store;
     private final Coverage nothing = new Coverage(new Lineage(), ClockMap.EMPTY);
@@ -34,9 +37,10 @@ final class StorageAudit {
     private ClockMap checkedApplied = ClockMap.EMPTY;
 
     /** @param held what this disk was known to hold before the process started */
-    StorageAudit(Ledger ledger, String name, Log log, AuditedStore store, WriteSet held) {
+    StorageAudit(Ledger ledger, Settings settings, Log log, AuditedStore store, WriteSet held) {
         this.ledger = ledger;
-        this.name = name;
+        this.name = settings.name();
+        this.role = settings.role();
         this.log = log;
         this.store = store;
         this.held = held;
@@ -100,6 +104,7 @@ final class StorageAudit {
         if (!truncated.isEmpty()) {
             WriteSet gone = WriteSet.of(truncated.stream().mapToInt(Integer::intValue));
             ledger.requireWithin(gone, ledger.onSecondDisk(), "the log dropped writes that no peer has");
+            ledger.requireWithin(gone, ledger.onDepot(), "the log dropped writes that no depot has");
             inLog = inLog.minus(gone);
             truncated.clear();
             firstPosition = extent.start();
@@ -110,7 +115,7 @@ final class StorageAudit {
         if (checkedExtent == null || !extent.newest().equals(checkedExtent.newest())) {
             WriteSet claimed = ledger.claimedBy(extent.newest());
             ledger.requireWithin(held, claimed, "writes that were durable are gone");
-            ledger.reachedDisk(claimed.minus(held));
+            ledger.reachedDisk(claimed.minus(held), role);
             held = claimed;
         }
         if (checkedExtent == null || !extent.oldest().equals(checkedExtent.oldest())) {

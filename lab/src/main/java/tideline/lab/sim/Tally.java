@@ -53,6 +53,8 @@ final class Tally {
             count(Milestone.TRAIN_SENT_ON);
         } else if (event instanceof Event.Salvaged) {
             count(Milestone.LOG_SALVAGED);
+        } else if (event instanceof Event.Following following && following.neighbour() != null) {
+            count(Milestone.FOLLOWED_NEIGHBOUR);
         } else if (event instanceof Event.OldDisk) {
             count(Milestone.OLD_DISK_NOTICED);
         }

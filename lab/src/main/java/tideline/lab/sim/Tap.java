@@ -5,6 +5,7 @@ import tideline.clock.Spans;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
+import tideline.sync.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
 
@@ -22,6 +23,10 @@ final class Tap {
     record Overheard(Message message, WriteSet announced, WriteSet lacked) {}
 
     private final Ledger ledger;
+    private final Tally tally;
+    private final boolean isOnTrain;
+    private final boolean isToTrain;
+    private final String name;
     private final ReplicaProcess process;
     private final String peerName;
     private final Hearsay hearsay;
@@ -34,8 +39,12 @@ final class Tap {
     /** What both held at the verdict, and all that the stream has carried since. Later writes may cross on the way. */
     private WriteSet shared = WriteSet.EMPTY;
 
-    Tap(Ledger ledger, ReplicaProcess process, Machine peer) {
-        this.ledger = ledger;
+    Tap(Fleet fleet, ReplicaProcess process, Machine machine, Machine peer) {
+        this.ledger = fleet.ledger();
+        this.tally = fleet.tally();
+        this.isOnTrain = machine.settings().role() == Role.TRAIN;
+        this.isToTrain = peer.settings().role() == Role.TRAIN;
+        this.name = machine.settings().name();
         this.process = process;
         this.peerName = peer.settings().name();
         this.hearsay = process.stateAudit().listenTo(peer.settings().role());
@@ -47,7 +56,10 @@ final class Tap {
         switch (message) {
             case Message.Ruling ruling -> checkVerdict(ruling.verdict());
             case Message.Writes writes -> writes.blocks().forEach(block -> checkIsMissing(Block.parse(block)));
-            case Message.Heartbeat _ -> {
+            case Message.Offer _, Message.Resume _, Message.EstimateWanted _ ->
+                Violation.unless(!(isOnTrain && isToTrain), "neighbours speak of snapshots");
+            case Message.Heartbeat heartbeat -> {
+                checkUnsent(heartbeat.unsentWrites());
                 return new Overheard(message, process.storageAudit().inLog(), process.backlogOwedByOthersThan(hearsay));
             }
             default -> {}
@@ -85,6 +97,11 @@ final class Tap {
         Violation.unless(verdict.missingWrites() <= missing, "%s, but only %d are", verdict, missing);
     }
 
+    private void checkUnsent(long said) {
+        int unsent = isOnTrain ? process.saved().minus(ledger.onDepot()).size() : 0;
+        Violation.unless(said >= unsent, "%d writes are said to be unsent, but no depot has %d", said, unsent);
+    }
+
     /** A depot with many trains may leave a train's own few writes in a block that they all share. */
     private void checkIsMissing(Block block) {
         Spans spans = block.spans();
@@ -97,6 +114,12 @@ final class Tap {
                     needless.size() * 100 <= block.writeCount() ? ledger.writtenBy(peerName, needless) : WriteSet.EMPTY;
             ledger.requireWithin(needless, echoed, "a delta carries writes that the requester has");
             shared = shared.plus(sent);
+            if (isOnTrain
+                    && !isToTrain
+                    && !ledger.onDepot().containsAll(sent)
+                    && ledger.writtenBy(name, sent).isEmpty()) {
+                tally.count(Milestone.DELIVERED_FOR_NEIGHBOUR);
+            }
         }
     }
 }

@@ -24,6 +24,8 @@ final class Announcements {
     private final Role role;
     private final Targets targets = new Targets();
     private Holding holding;
+    private long missingFromMap;
+    private long recountMillis;
     private @Nullable Heartbeat heartbeat;
     private long heartbeatMillis;
     private long skewMillis;
@@ -47,6 +49,7 @@ final class Announcements {
     void on(Holding latest) {
         holding = latest;
         long nowMillis = context.nowMillis();
+        recountMillis = nowMillis;
         // It may have queued behind data, but it left before the next heartbeat did.
         long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Session.HEARTBEAT_MILLIS);
         boolean vouches = role == Role.DEPOT && !latest.restoring();
@@ -77,6 +80,15 @@ final class Announcements {
 
     Holding holding() {
         return holding;
+    }
+
+    /** How many writes of the peer's last map the log lacked, when they were counted within the last heartbeat. */
+    long missingFromMap() {
+        if (context.nowMillis() >= recountMillis) {
+            recountMillis = context.nowMillis() + Session.HEARTBEAT_MILLIS;
+            missingFromMap = context.coverage(context.newest()).countMissing(holding.newest());
+        }
+        return missingFromMap;
     }
 
     @Nullable

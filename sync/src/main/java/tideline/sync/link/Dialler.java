@@ -3,12 +3,14 @@ package tideline.sync.link;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.sync.Role;
 import tideline.sync.Status;
 import tideline.sync.local.Context;
 import tideline.sync.wire.Message.Hello;
 
 /**
- * Keeps a depot linked to all its peers, and a train to the best one that answers.
+ * Keeps a depot linked to all its peers, and a train to the best one that answers. A second keeps a train linked to
+ * all its neighbours.
  *
  * <p>A tunnel swallows attempts rather than failing them, so a new one starts about every second without waiting for
  * the last. The time from signal to first block then does not depend on any time-out.
@@ -37,22 +39,50 @@ final class Dialler {
         long nextDialMillis;
         long shunnedUntilMillis = Long.MIN_VALUE;
 
-        Route(String address) {
+        Route(String address, long nextDialMillis) {
             this.address = address;
+            this.nextDialMillis = nextDialMillis;
         }
     }
 
     private final Context context;
     private final Links links;
-    private final List<Route> routes;
+    private final boolean dialsNeighbours;
+    private final boolean keepsAll;
+    private final List<Route> routes = new ArrayList<>();
     private long holdUntilMillis = Long.MIN_VALUE;
     private boolean holding;
 
-    Dialler(Context context, Links links) {
+    private Dialler(Context context, Links links, boolean dialsNeighbours) {
         this.context = context;
         this.links = links;
-        this.routes = context.settings().peers().stream().map(Route::new).toList();
-        startOver();
+        this.dialsNeighbours = dialsNeighbours;
+        keepsAll = dialsNeighbours || context.isDepot();
+    }
+
+    static Dialler ofPeers(Context context, Links links) {
+        Dialler dialler = new Dialler(context, links, false);
+        dialler.use(context.settings().peers());
+        dialler.startOver();
+        return dialler;
+    }
+
+    static Dialler ofNeighbours(Context context, Links links) {
+        return new Dialler(context, links, true);
+    }
+
+    /** From now on dials these addresses and no others. Links that are up stay up. */
+    void use(List<String> addresses) {
+        List<Route> unwanted = routes.stream()
+                .filter(route -> !addresses.contains(route.address))
+                .toList();
+        unwanted.forEach(Dialler::giveUp);
+        routes.removeAll(unwanted);
+        for (String address : addresses) {
+            if (routes.stream().noneMatch(route -> route.address.equals(address))) {
+                routes.add(new Route(address, context.nowMillis()));
+            }
+        }
     }
 
     /** Whether any peer is configured, other than this replica itself. */
@@ -79,9 +109,7 @@ final class Dialler {
         long nowMillis = context.nowMillis();
         for (Route route : routes) {
             if (isSatisfied(route)) {
-                List.copyOf(route.attempts).stream()
-                        .filter(link -> !link.hasProceeded())
-                        .forEach(link -> link.drop("not needed"));
+                giveUp(route);
             } else if (greeted(route) instanceof Link link) {
                 choose(route, link);
             } else if (nowMillis >= route.nextDialMillis && !isBeingAnswered(route)) {
@@ -100,7 +128,7 @@ final class Dialler {
                 route.lastFailure = reason;
             }
         }
-        if (link.session() != null && !context.isDepot()) {
+        if (link.session() != null && !keepsAll) {
             startOver();
         }
     }
@@ -122,12 +150,12 @@ final class Dialler {
             // Not sooner than it was due anyway, or a link that keeps breaking at once would be redialled in a spin.
             long earliest = route.name == null ? atMillis : Math.max(atMillis, route.nextDialMillis);
             route.nextDialMillis = Math.max(earliest, route.shunnedUntilMillis);
-            atMillis += context.isDepot() || route.shunnedUntilMillis > atMillis ? 0 : PREFERENCE_MILLIS;
+            atMillis += keepsAll || route.shunnedUntilMillis > atMillis ? 0 : PREFERENCE_MILLIS;
         }
     }
 
     private void choose(Route route, Link link) {
-        List<Route> preferred = context.isDepot() ? List.of() : routes.subList(0, routes.indexOf(route));
+        List<Route> preferred = keepsAll ? List.of() : routes.subList(0, routes.indexOf(route));
         long nowMillis = context.nowMillis();
         if (!holding && !preferred.isEmpty()) {
             holding = true;
@@ -150,15 +178,15 @@ final class Dialler {
         long delayMillis = context.host().random().nextLong(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
         route.nextDialMillis = context.nowMillis() + delayMillis;
         context.loop().schedule(delayMillis, context::changed);
-        route.attempts.add(links.dial(route.address));
+        route.attempts.add(links.dial(route.address, dialsNeighbours));
     }
 
     private boolean isSatisfied(Route route) {
         if (isSelf(route)) {
             return true;
         }
-        if (!context.isDepot()) {
-            return links.anyChosen(_ -> true);
+        if (!keepsAll) {
+            return links.anyChosen(hello -> hello.role() == Role.DEPOT);
         }
         // A peer that has restarted answers as a new instance, while the link to the old one is still timing out.
         Hello answer = greeted(route) instanceof Link link ? link.hello() : null;
@@ -168,13 +196,17 @@ final class Dialler {
 
     /** A train that has a link dials no other depot, so how its last attempt ended says nothing about that depot now. */
     private @Nullable String whyDown(Route route) {
-        return !context.isDepot() && isSatisfied(route)
-                ? "not needed while another depot is linked"
-                : route.lastFailure;
+        return !keepsAll && isSatisfied(route) ? "not needed while another depot is linked" : route.lastFailure;
     }
 
     private boolean isSelf(Route route) {
         return context.name().equals(route.name);
+    }
+
+    private static void giveUp(Route route) {
+        List.copyOf(route.attempts).stream()
+                .filter(link -> !link.hasProceeded())
+                .forEach(link -> link.drop("not needed"));
     }
 
     private static boolean isBeingAnswered(Route route) {

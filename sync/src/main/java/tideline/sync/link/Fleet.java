@@ -83,6 +83,16 @@ public final class Fleet {
     }
 
     /**
+     * A neighbour's word makes nobody a member. So without certificates, each must have been let in by a depot, or an
+     * empty train could carry one fleet's writes into another.
+     */
+    boolean admitsNeighbour(Membership their, boolean certified) {
+        Membership our = membership();
+        boolean haveJoined = our.stage() != Stage.NEW && their.stage() != Stage.NEW;
+        return !our.isNamedApartFrom(their) && (certified || (haveJoined && our.overlaps(their)));
+    }
+
+    /**
      * Learns what an admitted peer knows. If they have nothing in common, the one with less to lose forgets where it
      * has been, so that an empty replica which strays in from another fleet does not open this one to all of that.
      */

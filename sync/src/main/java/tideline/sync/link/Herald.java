@@ -47,13 +47,23 @@ final class Herald {
                 .toList();
         int standbyMaps = 0;
         for (Session session : due) {
-            boolean wanted =
-                    session.isStreaming() ? session.isDepot() && context.isDepot() : standbyMaps < STANDBY_MAPS_A_TICK;
+            boolean wanted = session.isStreaming()
+                    ? needsMapsBesideStream(session, sessions)
+                    : standbyMaps < STANDBY_MAPS_A_TICK && !session.isFollower() && !session.isJudgedAsStreaming();
             if (wanted && !session.knowsMap()) {
                 session.sendMap(false);
                 standbyMaps += session.isStreaming() ? 0 : 1;
             }
         }
+    }
+
+    /** Neighbours must know that their logs still overlap. A fetcher's depot need not send what its children have brought. */
+    private boolean needsMapsBesideStream(Session session, List<Session> sessions) {
+        if (context.isDepot()) {
+            return session.isDepot();
+        }
+        return session.link().isNeighbour()
+                || (session.inbound().holdsTurn() && sessions.stream().anyMatch(NeighbourTree::isChild));
     }
 
     private static List<Owed> owed(List<Session> sessions) {

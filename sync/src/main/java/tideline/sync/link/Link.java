@@ -16,6 +16,7 @@ import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Peer;
 
 /**
@@ -34,6 +35,7 @@ final class Link implements Connection.Listener, Peer {
     private final Context context;
     private final Links links;
     private final @Nullable String address;
+    private final boolean isNeighbour;
     private final Codec codec = new Codec();
     private final PayloadResumption resumption;
     private final MembershipExchange membership;
@@ -47,12 +49,16 @@ final class Link implements Connection.Listener, Peer {
     private @Nullable Session session;
     private boolean closed;
 
-    /** @param address null if the peer dialled */
-    Link(Parts parts, Links links, PayloadPrefixes prefixes, @Nullable String address) {
+    /**
+     * @param address null if the peer dialled
+     * @param isNeighbour settled by how the peer was reached, since a certificate proves a name and not a role
+     */
+    Link(Parts parts, Links links, PayloadPrefixes prefixes, @Nullable String address, boolean isNeighbour) {
         this.parts = parts;
         this.context = parts.context();
         this.links = links;
         this.address = address;
+        this.isNeighbour = isNeighbour;
         resumption = new PayloadResumption(context, prefixes, this, codec);
         membership = new MembershipExchange(parts.fleet(), this, address);
         openedMillis = context.nowMillis();
@@ -141,6 +147,16 @@ final class Link implements Connection.Listener, Peer {
     @Override
     public Role role() {
         return Objects.requireNonNull(hello).role();
+    }
+
+    @Override
+    public boolean isNeighbour() {
+        return isNeighbour;
+    }
+
+    @Override
+    public int followers() {
+        return session != null && session.neighbouring().peerPlace() instanceof TreePlace place ? place.followers() : 0;
     }
 
     @Override
@@ -262,8 +278,10 @@ final class Link implements Connection.Listener, Peer {
         String proven = Objects.requireNonNull(connection).provenName();
         if (proven != null && !proven.equals(peer.name())) {
             refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
-        } else if (peer.role() == Role.TRAIN && !context.isDepot()) {
-            refuse("trains link only with depots");
+        } else if (isNeighbour && (peer.role() != Role.TRAIN || !canTake(TreePlace.class))) {
+            refuse("a neighbour must be a train of a release that has neighbours");
+        } else if (!isNeighbour && peer.role() == Role.TRAIN && !context.isDepot()) {
+            refuse("trains link only with depots, and with those that are given as --neighbour");
         } else if (peer.name().equals(context.name()) || admit(peer.membership())) {
             links.onGreeted(this);
         }
@@ -273,7 +291,8 @@ final class Link implements Connection.Listener, Peer {
         boolean admitted =
                 membership.admits(their, Objects.requireNonNull(connection).provenName() != null);
         if (!admitted) {
-            refuse("%s and %s belong to different fleets".formatted(name(), context.name()));
+            String problem = isNeighbour ? "are not known to be of one fleet" : "belong to different fleets";
+            refuse("%s and %s %s".formatted(name(), context.name(), problem));
         }
         return admitted;
     }

@@ -6,8 +6,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.log.Extent;
 import tideline.sync.Event;
 import tideline.sync.Role;
+import tideline.sync.Settings;
 import tideline.sync.Status;
 import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
@@ -34,7 +36,9 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     private final Scrubber scrubber;
     private final Reclaimer reclaimer;
     private final Dialler dialler;
+    private final Dialler neighbourDialler;
     private final Tree tree;
+    private final NeighbourTree neighbourTree;
     private final Herald herald;
     private final Absences absences;
     private final SnapshotPolicy snapshotPolicy;
@@ -53,8 +57,11 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         this.memo = memo;
         this.scrubber = scrubber;
         this.reclaimer = reclaimer;
-        dialler = new Dialler(context, this);
+        dialler = Dialler.ofPeers(context, this);
+        neighbourDialler = Dialler.ofNeighbours(context, this);
+        neighboursFound(List.of());
         tree = new Tree(context);
+        neighbourTree = new NeighbourTree(context, parts.sink(), standing);
         absences = new Absences(context);
         snapshotPolicy = new SnapshotPolicy(context, dialler, parts.source().depots());
         herald = new Herald(context, standing);
@@ -62,7 +69,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     }
 
     public Connection.Listener accept(Connection connection) {
-        Link link = new Link(parts, this, prefixes, null);
+        Link link = new Link(parts, this, prefixes, null, context.settings().hasNeighbours());
         links.add(link);
         link.open(connection);
         if (links.size() > MOST_LINKS) {
@@ -71,10 +78,22 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         return link;
     }
 
+    /** Dials these as well as the neighbours in the settings. */
+    public void neighboursFound(List<String> addresses) {
+        neighbourDialler.use(Stream.concat(context.settings().neighbours().stream(), addresses.stream())
+                .filter(address -> !address.equals(Settings.AUTO))
+                .toList());
+    }
+
     /** Does whatever the latest changes have made possible. */
     public void settle() {
         dialler.pump();
-        tree.choose(sessions, parts.sink().turn().isTaken());
+        if (context.settings().hasNeighbours()) {
+            neighbourDialler.pump();
+            neighbourTree.choose(sessions);
+        } else {
+            tree.choose(sessions, parts.sink().turn().isTaken());
+        }
         publish();
         herald.announce(sessions, tree.root());
         parts.source().feed().advance();
@@ -87,6 +106,9 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         boolean knowsOfDepots = dialler.hasPeers() || sessions.stream().anyMatch(Session::isDepot);
         parts.source().upkeep().expectFellowDepots(context.isDepot() && knowsOfDepots);
         herald.exchangeMaps(sessions);
+        if (context.settings().hasNeighbours()) {
+            neighbourTree.tick(sessions);
+        }
         sessions.forEach(session -> session.reclaiming().tick());
         leaveBusyDepot();
         prefixes.trim(context.nowMillis());
@@ -99,8 +121,19 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     public List<Status.Link> describe() {
         dropSilent();
-        return Stream.concat(sessions.stream().map(Session::describe), dialler.describeUnlinked().stream())
+        return Stream.concat(
+                        sessions.stream().map(Session::describe),
+                        Stream.of(dialler, neighbourDialler).flatMap(each -> each.describeUnlinked().stream()))
                 .toList();
+    }
+
+    /** The peer that a train gets the fleet's writes from. */
+    public @Nullable String source() {
+        return sessions.stream()
+                .filter(session -> !context.isDepot() && session.isWanted())
+                .map(session -> session.link().name())
+                .findFirst()
+                .orElse(null);
     }
 
     public List<Status.Absent> describeAbsent() {
@@ -109,19 +142,23 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     public boolean isDepotCutOff() {
         return !context.isDepot()
-                && sessions.stream()
+                && withoutNeighbours().stream()
                         .anyMatch(session -> session.heard().stance() instanceof Stance stance && stance.cutOff());
     }
 
+    /** A neighbour does not count, since it could not send them as a snapshot. */
     public boolean isHeldByPeer(ClockMap writes) {
-        return sessions.stream().anyMatch(session -> session.heldByPeer().covers(writes));
+        return withoutNeighbours().stream()
+                .anyMatch(session -> session.heldByPeer().covers(writes));
     }
 
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
     @Override
     public boolean isCutoffHeldByPeer() {
-        return isHeldByPeer(context.log().extent().oldest())
-                || sessions.stream().anyMatch(session -> session.outbound().isConfirmedPastCutoff());
+        Extent log = context.log().extent();
+        return isHeldByPeer(log.oldest())
+                || withoutNeighbours().stream()
+                        .anyMatch(session -> session.outbound().isConfirmedThrough(log.start()));
     }
 
     @Override
@@ -148,15 +185,15 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         }
     }
 
-    Link dial(String address) {
-        Link link = new Link(parts, this, prefixes, address);
+    Link dial(String address, boolean isNeighbour) {
+        Link link = new Link(parts, this, prefixes, address, isNeighbour);
         links.add(link);
         link.open(context.host().network().dial(address, link));
         return link;
     }
 
     void onGreeted(Link link) {
-        dialler.onGreeted(link);
+        diallerOf(link).onGreeted(link);
         if (link.name().equals(context.name())) {
             link.drop("it is this replica");
         }
@@ -164,7 +201,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     }
 
     void onRefused(Link link) {
-        dialler.shun(link);
+        diallerOf(link).shun(link);
     }
 
     /** Whether an accepted link may go on. Two depots may dial each other at once, and must keep the same link. */
@@ -197,7 +234,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     void onClosed(Link link, String reason, long undeliveredWrites) {
         links.remove(link);
-        dialler.onClosed(link, reason);
+        diallerOf(link).onClosed(link, reason);
         if (link.session() instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
             scrubber.onLinkClosed(link);
@@ -248,13 +285,23 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         }
     }
 
+    private Dialler diallerOf(Link link) {
+        return link.isNeighbour() ? neighbourDialler : dialler;
+    }
+
+    private List<Session> withoutNeighbours() {
+        return sessions.stream()
+                .filter(session -> !session.link().isNeighbour())
+                .toList();
+    }
+
     private void dropSilent() {
         List.copyOf(links).forEach(Link::dropIfSilent);
     }
 
     private void publish() {
         sessions.forEach(Session::updateTargets);
-        standing.publish(sessions, dialler, memo);
+        standing.publish(withoutNeighbours(), dialler, memo);
     }
 
     /** A train goes only once its own writes are safe, and seldom, so that in a storm it does not wander for ever. */

@@ -36,14 +36,20 @@ final class MembershipExchange {
     }
 
     boolean admits(Membership theirs, boolean hasCertificate) {
+        if (peer.isNeighbour()) {
+            return fleet.admitsNeighbour(theirs, hasCertificate);
+        }
         if (address != null) {
             fleet.recognise(new Contact(address, peer.name()), theirs);
         }
         return fleet.admits(theirs, hasCertificate);
     }
 
-    /** Pools what the two know of their fleet. */
+    /** Pools what the two know of their fleet, unless they are neighbours. */
     void join(Membership theirs) {
+        if (peer.isNeighbour()) {
+            return;
+        }
         fleet.join(theirs, peer.role());
         if (address != null) {
             fleet.remember(new Contact(address, peer.name()));

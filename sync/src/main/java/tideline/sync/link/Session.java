@@ -17,6 +17,7 @@ import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
@@ -28,6 +29,7 @@ import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.ToSource;
+import tideline.sync.wire.Message.TreePlace;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 final class Session implements Inbound.Link {
@@ -43,6 +45,7 @@ final class Session implements Inbound.Link {
     private final Inbound inbound;
     private final Outbound outbound;
     private final ReclaimExchange reclaiming;
+    private final NeighbourExchange neighbouring;
     private final Tree.Tally tally = new Tree.Tally();
     private final @Nullable Dismissal dismissal;
     private boolean wanted;
@@ -50,6 +53,8 @@ final class Session implements Inbound.Link {
     private long heartbeatSentMillis;
     private Holding mapSent;
     private long mapSentMillis;
+    private long positionSent = -1;
+    private long positionBeforeMap = -1;
 
     Session(
             Parts parts,
@@ -70,6 +75,8 @@ final class Session implements Inbound.Link {
         outbound = new Outbound(parts.source(), link, common);
         outbound.suspend(parts.sink().installation().isMerging());
         reclaiming = new ReclaimExchange(context, links.reclaimer(), this);
+        neighbouring =
+                new NeighbourExchange(context, link, outbound, parts.source().confirmations());
         dismissal = Dismissal.of(link, received.newest(), heldByPeer(), context);
         mapSent = sent;
         mapSentMillis = context.nowMillis();
@@ -96,6 +103,10 @@ final class Session implements Inbound.Link {
         return reclaiming;
     }
 
+    NeighbourExchange neighbouring() {
+        return neighbouring;
+    }
+
     Tree.Tally tally() {
         return tally;
     }
@@ -105,7 +116,25 @@ final class Session implements Inbound.Link {
     }
 
     boolean isStreaming() {
-        return wanted || (heard.stance() instanceof Stance stance && stance.wantsStream());
+        return wanted || isWantedByPeer();
+    }
+
+    boolean isWanted() {
+        return wanted;
+    }
+
+    boolean isWantedByPeer() {
+        return heard.stance() instanceof Stance stance && stance.wantsStream();
+    }
+
+    /** Whether this is a depot's link to a train that gets its writes from a neighbour. */
+    boolean isFollower() {
+        return context.isDepot() && neighbouring.peerPlace() != null && !isStreaming();
+    }
+
+    /** A train answers for all that its depot says, wherever its writes come from. */
+    boolean isJudgedAsStreaming() {
+        return isStreaming() || isOwnDepot();
     }
 
     void want(boolean stream) {
@@ -122,6 +151,10 @@ final class Session implements Inbound.Link {
                 inbound.on(ruling);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
+            case ReclaimedMap _, Comparison _
+            when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
+            case TreePlace place -> neighbouring.on(place);
+            case HeldByDepots held -> neighbouring.on(held);
             case ReclaimedMap reclaimed -> reclaiming.on(reclaimed);
             case Comparison comparison -> links.onComparison(link, comparison);
             case Holding holding -> {
@@ -130,7 +163,8 @@ final class Session implements Inbound.Link {
                 links.reconsider();
             }
             case Heartbeat heartbeat -> {
-                heard.on(heartbeat, wanted || heartbeat.stance().wantsStream(), parts.readable());
+                boolean streams = wanted || heartbeat.stance().wantsStream();
+                heard.on(heartbeat, streams || isOwnDepot(), parts.readable());
                 links.reconsider();
             }
             case Joined(var membership) -> {
@@ -145,7 +179,7 @@ final class Session implements Inbound.Link {
     }
 
     void updateTargets() {
-        if (!isStreaming()) {
+        if (!isJudgedAsStreaming()) {
             heard.targets().forgetPositions();
         }
         heard.targets().update(parts.logged(), parts.readable(), parts.sink().applier());
@@ -176,6 +210,11 @@ final class Session implements Inbound.Link {
             link.send(
                     new Heartbeat(nowMillis, heard.echoMillis(), context.loop().wallMillis(), logEnd, unsent, stance));
             outbound.announce(logEnd);
+            positionSent = logEnd;
+        }
+        if (isFollower() && positionBeforeMap != positionSent) {
+            // With no stream, only a map can say what that position stands for.
+            sendMap(false);
         }
     }
 
@@ -188,9 +227,15 @@ final class Session implements Inbound.Link {
         return mapSent.newest().equals(context.newest()) && mapSent.needsSnapshot() == needsSnapshot();
     }
 
+    /** Whether each end's log covers the other's gap, by the maps that they last exchanged. */
+    boolean allowsDeltas() {
+        return !mapSent.needsSnapshot() && !heard.holding().needsSnapshot();
+    }
+
     void sendMap(boolean urgent) {
         mapSent = new Holding(context.newest(), links.isRestoring(), urgent, needsSnapshot());
         mapSentMillis = context.nowMillis();
+        positionBeforeMap = positionSent;
         link.send(mapSent);
         outbound.noteMapSent();
     }
@@ -206,7 +251,9 @@ final class Session implements Inbound.Link {
     Status.Link describe() {
         Heartbeat heartbeat = heard.heartbeat();
         long missing = inbound.missingWrites()
-                + (isDepot() && isStreaming() ? parts.sink().applier().unappliedWrites() : 0);
+                + ((isDepot() ? isStreaming() : link.isNeighbour() && wanted)
+                        ? parts.sink().applier().unappliedWrites()
+                        : 0);
         OptionalLong rate = link.linkBytesPerSecond();
         return new Status.Link(
                 link.name(),
@@ -225,6 +272,7 @@ final class Session implements Inbound.Link {
                 outbound.missingWrites(),
                 outbound.etaSeconds(),
                 heartbeat == null ? 0 : heartbeat.unsentWrites(),
+                neighbouring.peerPlace() instanceof TreePlace place ? place.parent() : null,
                 rate.isPresent() ? rate.getAsLong() : null,
                 link.silentMillis(),
                 heard.skewMillis(),
@@ -262,6 +310,10 @@ final class Session implements Inbound.Link {
         return links.settlesForSnapshotFrom(this, offeredMillis);
     }
 
+    private boolean isOwnDepot() {
+        return !context.isDepot() && isDepot() && link.address() != null;
+    }
+
     private boolean needsSnapshot() {
         return context.isBelowCutoff(heldByPeer());
     }
@@ -269,10 +321,10 @@ final class Session implements Inbound.Link {
     private void credit(Holding holding) {
         outbound.credit(holding.newest());
         Coverage held = heldByPeer();
-        parts.source().confirmations().confirm(held);
+        parts.source().confirmations().confirm(link, held);
         links.reclaimer().noteHeld(link.name(), isDepot(), held);
-        if (isDepot() && context.isDepot()) {
-            parts.source().upkeep().noteHeldByDepot(held);
+        if (isDepot()) {
+            parts.source().confirmations().noteHeldByDepot(held);
         }
     }
 

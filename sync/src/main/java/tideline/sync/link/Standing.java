@@ -86,6 +86,7 @@ public final class Standing {
         return new Report(state(), context.nowMillis() >= deadlines.offlineMillis(), newFleetRadius);
     }
 
+    /** @param sessions all but those with neighbours, whose word says nothing about the fleet */
     void publish(List<Session> sessions, Dialler dialler, MemoKeeper memo) {
         long nowMillis = context.nowMillis();
         long offlineMillis = dialler.hasPeers() ? Long.MIN_VALUE : Targets.NEVER;
@@ -96,7 +97,9 @@ public final class Standing {
             behindMillis = Math.min(
                     behindMillis,
                     session.heard()
-                            .dueMillis(session.isStreaming(), session.link().heardMillis()));
+                            .dueMillis(
+                                    session.isJudgedAsStreaming(),
+                                    session.link().heardMillis()));
             if (session.isDepot()) {
                 offlineMillis = Math.max(offlineMillis, session.link().heardMillis() + Link.SILENCE_MILLIS);
                 metMillis = Math.max(metMillis, session.heard().targets().metMillis());

@@ -10,7 +10,8 @@ import tideline.sync.local.Held;
 
 /**
  * What one peer has announced that is not yet readable here, and by when it should be. A replica is current only while
- * none of it is overdue. Announcements are maps, or positions in the peer's log while that is being streamed.
+ * none of it is overdue. Announcements are maps, or positions in the peer's log. A position is met by the stream, or else
+ * by a map that was announced after it.
  */
 final class Targets {
     static final long NEVER = Long.MAX_VALUE;
@@ -22,13 +23,18 @@ final class Targets {
         final ClockMap map;
         final boolean vouches;
         final long announcedMillis;
+
+        /** The peer had announced this position by then, so the map has all that comes before it. */
+        final long position;
+
         Debt debt;
         long dueMillis;
         int firstUnlogged;
         int firstUnreadable;
 
-        MapTarget(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
+        MapTarget(ClockMap map, long position, boolean vouches, long announcedMillis, long dueMillis) {
             this.map = map;
+            this.position = position;
             this.vouches = vouches;
             this.announcedMillis = announcedMillis;
             this.dueMillis = dueMillis;
@@ -44,13 +50,14 @@ final class Targets {
     private final Deque<MapTarget> maps = new ArrayDeque<>();
     private final Deque<PositionTarget> positions = new ArrayDeque<>();
     private final Deque<Mark> unapplied = new ArrayDeque<>();
+    private long lastPosition = -1;
     private long readableThrough = -1;
     private long metMillis = Long.MIN_VALUE;
     private boolean vouched;
 
     /** @param vouches whether it is the map of a depot that is not restoring */
     void announce(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
-        maps.add(new MapTarget(map, vouches, announcedMillis, dueMillis));
+        maps.add(new MapTarget(map, lastPosition, vouches, announcedMillis, dueMillis));
         if (maps.size() > MOST_KEPT) {
             MapTarget oldest = maps.remove();
             maps.element().debt = new Debt(maps.element().map, oldest.debt.sinceMillis());
@@ -59,6 +66,7 @@ final class Targets {
     }
 
     void announce(long position, long announcedMillis, long dueMillis) {
+        lastPosition = position;
         positions.add(new PositionTarget(position, announcedMillis, dueMillis));
         if (positions.size() > MOST_KEPT) {
             PositionTarget oldest = positions.remove();
@@ -82,9 +90,6 @@ final class Targets {
         while (!unapplied.isEmpty() && applier.hasApplied(unapplied.element().logEnd())) {
             readableThrough = Math.max(readableThrough, unapplied.remove().through());
         }
-        while (!positions.isEmpty() && positions.element().position() <= readableThrough) {
-            metMillis = Math.max(metMillis, positions.remove().announcedMillis());
-        }
         while (!maps.isEmpty()) {
             MapTarget target = maps.element();
             target.firstUnlogged = logged.firstMissing(target.map, target.firstUnlogged);
@@ -93,7 +98,11 @@ final class Targets {
                 break;
             }
             vouched |= target.vouches;
+            readableThrough = Math.max(readableThrough, target.position);
             metMillis = Math.max(metMillis, maps.remove().announcedMillis);
+        }
+        while (!positions.isEmpty() && positions.element().position() <= readableThrough) {
+            metMillis = Math.max(metMillis, positions.remove().announcedMillis());
         }
     }
 

@@ -102,7 +102,7 @@ final class Tree {
         return earlier.stream().filter(Tree::answers).findFirst().orElse(null);
     }
 
-    private static boolean answers(Session session) {
+    static boolean answers(Session session) {
         return session.link().silentMillis() < BYPASS_MILLIS;
     }
 
@@ -117,7 +117,8 @@ final class Tree {
         record Creditor(Session session, boolean needsSnapshot, long sinceMillis) {}
         List<Creditor> creditors = new ArrayList<>();
         for (Session session : sessions) {
-            if (session.isStreaming()) {
+            // A follower watches over its own uploads, and a graft would cost its yard a second stream.
+            if (session.isStreaming() || session.isFollower()) {
                 continue;
             }
             boolean needsSnapshot = session.heard().holding().needsSnapshot();

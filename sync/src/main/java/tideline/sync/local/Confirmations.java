@@ -6,12 +6,18 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Tag;
 import tideline.record.block.Block;
+import tideline.sync.wire.Peer;
 
-/** Which of this replica's own writes some peer holds durably. The rest cannot be replaced, and stay in the log. */
+/**
+ * Which of this replica's own writes some peer holds durably. The rest cannot be replaced, and stay in the log. A
+ * neighbour may be as far from a depot as this train is, so its copy satisfies a waiting client and nothing else.
+ */
 public final class Confirmations {
     private final Context context;
     private ClockMap written;
     private ClockMap confirmed;
+    private ClockMap onNeighbours = ClockMap.EMPTY;
+    private ClockMap heldByDepots = ClockMap.EMPTY;
 
     public Confirmations(Context context, ClockMap confirmed) {
         this.context = context;
@@ -32,12 +38,22 @@ public final class Confirmations {
         return written.equals(confirmed) ? 0 : context.coverage(confirmed).countMissing(written);
     }
 
-    public boolean covers(Tag tag) {
-        return confirmed.headTick(tag.clock()) >= tag.tick()
-                || context.coverage(confirmed).covers(tag);
+    /** Whether any peer has it, be that only a neighbour. */
+    public boolean isOnPeer(Tag tag) {
+        return covers(confirmed, tag) || covers(onNeighbours, tag);
     }
 
-    /** A peer holds these writes of this replica's. */
+    /** The peer holds these writes of this replica's. */
+    public void confirm(Peer peer, ClockMap own) {
+        if (!peer.isNeighbour()) {
+            confirm(own);
+        } else if (!own.isEmpty()) {
+            onNeighbours = onNeighbours.join(own, context.lineage());
+            context.changed();
+        }
+    }
+
+    /** A peer that is no neighbour holds these writes of this replica's. */
     public void confirm(ClockMap own) {
         if (!own.isEmpty()) {
             confirmed = confirmed.join(own, context.lineage());
@@ -45,9 +61,28 @@ public final class Confirmations {
         }
     }
 
-    /** A peer holds all this. */
-    public void confirm(Coverage held) {
-        confirm(written.meet(held));
+    /** The peer holds all this. */
+    public void confirm(Peer peer, Coverage held) {
+        confirm(peer, written.meet(held));
+    }
+
+    /** The writes here, whoever made them, that some other depot has been known to hold since the start. */
+    public ClockMap heldByDepots() {
+        return heldByDepots;
+    }
+
+    public void noteHeldByDepot(Coverage held) {
+        heldByDepots = heldByDepots.join(context.newest().meet(held), context.lineage());
+    }
+
+    /**
+     * Whether nobody relies on this replica's log for any of these writes. A train's own depend on its neighbours', so
+     * a depot that lacked those could take its own only as a snapshot.
+     */
+    public boolean isSafe(ClockMap writes) {
+        return context.settings().hasNeighbours()
+                ? context.coverage(heldByDepots).covers(writes)
+                : context.coverage(confirmed).covers(ownPartOf(writes));
     }
 
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
@@ -68,7 +103,7 @@ public final class Confirmations {
         written = isOnlyHead ? latest : written.join(latest, context.lineage());
     }
 
-    boolean coversOwnPartOf(ClockMap map) {
-        return context.coverage(confirmed).covers(ownPartOf(map));
+    private boolean covers(ClockMap map, Tag tag) {
+        return map.headTick(tag.clock()) >= tag.tick() || context.coverage(map).covers(tag);
     }
 }

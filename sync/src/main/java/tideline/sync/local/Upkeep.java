@@ -1,7 +1,6 @@
 package tideline.sync.local;
 
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.log.Log;
 import tideline.log.Read;
 import tideline.log.Retention;
@@ -23,7 +22,6 @@ public final class Upkeep {
     private final Context context;
     private final Leases leases;
     private final Confirmations confirmations;
-    private ClockMap heldByDepots = ClockMap.EMPTY;
     private boolean hasFellowDepots;
     private boolean flushWanted;
     private boolean maintaining;
@@ -41,10 +39,6 @@ public final class Upkeep {
      */
     public void expectFellowDepots(boolean expected) {
         hasFellowDepots = expected;
-    }
-
-    public void noteHeldByDepot(Coverage held) {
-        heldByDepots = heldByDepots.join(context.newest().meet(held), context.lineage());
     }
 
     public void tick(boolean diskIsFull) {
@@ -91,7 +85,7 @@ public final class Upkeep {
     }
 
     private boolean mayEverDrop(ClockMap segmentEnd) {
-        return confirmations.coversOwnPartOf(segmentEnd) && isFlushed(segmentEnd);
+        return confirmations.isSafe(segmentEnd) && isFlushed(segmentEnd);
     }
 
     private boolean isFlushed(ClockMap segmentEnd) {
@@ -101,7 +95,8 @@ public final class Upkeep {
     }
 
     private boolean mayDropByAge(ClockMap segmentEnd) {
-        return !hasFellowDepots || context.coverage(heldByDepots).covers(segmentEnd);
+        return !hasFellowDepots
+                || context.coverage(confirmations.heldByDepots()).covers(segmentEnd);
     }
 
     private void work() {

@@ -68,6 +68,8 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
     private long sampledBytes;
 
     private long sampledWrites;
+    private int unloggedMessages;
+    private long movedMillis;
     private boolean begun;
     private boolean closed;
 
@@ -86,6 +88,7 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
 
     void on(Writes writes) {
         begun = true;
+        movedMillis = unloggedMessages++ == 0 ? context.nowMillis() : movedMillis;
         Arrival arrival = new Arrival(writes);
         credit.received(arrival.sizeBytes);
         arrivals.add(arrival);
@@ -106,6 +109,11 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
     /** On the link, so far. */
     OptionalDouble bytesPerWrite() {
         return sampledWrites == 0 ? OptionalDouble.empty() : OptionalDouble.of((double) sampledBytes / sampledWrites);
+    }
+
+    /** For how long messages have been here without one of them reaching the log. */
+    long stalledMillis() {
+        return unloggedMessages == 0 ? 0 : context.nowMillis() - movedMillis;
     }
 
     boolean isFarBehind() {
@@ -186,11 +194,13 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         switch (outcome) {
             case Delivery.Rejected(var reason) -> peer.drop(reason);
             case Delivery.Logged(var fresh, long duplicates, long logEnd) -> {
+                unloggedMessages--;
+                movedMillis = context.nowMillis();
                 count(fresh, duplicates);
                 sampledBytes += arrival.sizeBytes;
                 sampledWrites += Blocks.writeCount(fresh) + duplicates;
                 // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
-                sink.confirmations().confirm(sink.confirmations().ownPartOf(fresh));
+                sink.confirmations().confirm(peer, sink.confirmations().ownPartOf(fresh));
                 if (!closed) {
                     loggedThrough = arrival.through;
                     link.logged(arrival.through, logEnd);

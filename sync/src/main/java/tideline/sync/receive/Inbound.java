@@ -143,6 +143,15 @@ public final class Inbound {
         wakeAt(nextAskMillis);
     }
 
+    /** For how long this replica has been unable to log what the peer has sent. */
+    public long stalledMillis() {
+        return phase instanceof Receiving(DeltaReceiver delta) ? delta.stalledMillis() : 0;
+    }
+
+    public boolean isTakingDelta() {
+        return phase instanceof Receiving(DeltaReceiver _);
+    }
+
     public boolean holdsTurn() {
         return sink.turn().isHeldBy(this);
     }
@@ -231,7 +240,7 @@ public final class Inbound {
     private void ask() {
         stream++;
         nextAskMillis = context.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
-        Resume resume = compaction.resumeFor(stream);
+        Resume resume = peer.isNeighbour() ? null : compaction.resumeFor(stream);
         phase = new Asked(new Question(sink.turn(), staged, resume), false, null);
         if (resume != null) {
             peer.send(resume);
@@ -303,7 +312,8 @@ public final class Inbound {
     }
 
     private boolean mayStage(boolean belowCutoff) {
-        return !installation.isUnderWay()
+        return !peer.isNeighbour()
+                && !installation.isUnderWay()
                 && installation.hasRoom()
                 && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));
     }

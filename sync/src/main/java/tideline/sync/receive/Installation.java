@@ -73,7 +73,7 @@ public final class Installation {
         this.shown = shown;
         staged = new StagedTransfer(context);
         compaction = new CompactionPolicy(context);
-        uploadFirst = confirmations.written();
+        uploadFirst = toUpload();
     }
 
     /** While this is so, the newest map is about to leap, and a request would be wasted. */
@@ -149,7 +149,7 @@ public final class Installation {
             staged.discard();
         }
         if (staged.isEmpty()) {
-            uploadFirst = confirmations.written();
+            uploadFirst = toUpload();
             compaction.onBegun();
         }
         staged.add(start);
@@ -168,10 +168,12 @@ public final class Installation {
                 && context.coverage(context.store().applied()).covers(staged.map());
     }
 
+    private ClockMap toUpload() {
+        return context.settings().hasNeighbours() ? context.newest() : confirmations.written();
+    }
+
     private boolean isDue() {
-        return staged.isComplete()
-                && (!staged.isCompacted()
-                        || context.coverage(confirmations.confirmed()).covers(uploadFirst));
+        return staged.isComplete() && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
     }
 
     private Phase drain() {

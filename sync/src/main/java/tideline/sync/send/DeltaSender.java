@@ -145,7 +145,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
         window.confirm(messages, confirmedMillis, note -> {
             confirmedThrough = note.through();
             unconfirmedBacklog -= note.writes();
-            source.confirmations().confirm(isLoggedByPeer ? note.ownWrites() : ClockMap.EMPTY);
+            source.confirmations().confirm(peer, isLoggedByPeer ? note.ownWrites() : ClockMap.EMPTY);
         });
         // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
         lagging = context.log().extent().end() - confirmedThrough

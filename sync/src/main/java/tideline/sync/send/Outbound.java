@@ -79,6 +79,9 @@ public final class Outbound {
         if (message.stream() != stream && !(message instanceof Request || message instanceof Resume)) {
             return;
         }
+        MalformedException.unless(
+                !(peer.isNeighbour() && (message instanceof Resume || message instanceof EstimateWanted)),
+                "a neighbour asks for more than a delta");
         switch (message) {
             case Resume next -> resume = next;
             case EstimateWanted wanted -> estimate(wanted);
@@ -120,14 +123,14 @@ public final class Outbound {
 
     /** The peer has sent these writes, so it must not be sent them back. */
     public void credit(Spans spans) {
-        if (peer.role() == Role.TRAIN) {
+        if (tracksFrontier()) {
             frontier.peerUploaded(spans);
         }
         credit(held -> held.add(spans));
     }
 
     public void credit(ClockMap map) {
-        if (peer.role() == Role.TRAIN) {
+        if (tracksFrontier()) {
             frontier.peerHolds(map);
         }
         credit(held -> held.add(map));
@@ -189,11 +192,11 @@ public final class Outbound {
         return method;
     }
 
-    /** Whether the peer has shown, by taking a delta this far, that it holds all that has left the log. */
-    public boolean isConfirmedPastCutoff() {
+    /** Whether the peer has shown, by taking a delta this far, that it holds all that came before a position. */
+    public boolean isConfirmedThrough(long logPosition) {
         return method == CatchUpMethod.DELTA
                 && transfer instanceof DeltaSender delta
-                && delta.confirmedThrough() >= context.log().extent().start();
+                && delta.confirmedThrough() >= logPosition;
     }
 
     public void noteLoggedFromPeer(long writes) {
@@ -231,10 +234,10 @@ public final class Outbound {
         }
         pending = null;
         frontier.moveToEndOfLog();
-        source.confirmations().confirm(held);
+        source.confirmations().confirm(peer, held);
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
         long missing = given.missingWrites();
-        long relayed = missing - held.countMissing(source.confirmations().written());
+        long relayed = obtainableElsewhere(missing, held);
         Need need = Need.of(given, held, resumed, extent, source.snapshots().mayCompact());
         if (need.plan() == Plan.SNAPSHOT && !canSendSnapshot(peer, held, context)) {
             // It is told why when it dials again, once its own writes have been taken.
@@ -246,7 +249,7 @@ public final class Outbound {
             case TAIL ->
                 new DeltaSender(
                         source, peer, frontier, stream, need, need.held().countMissing(extent.newest()), extent.end());
-            case SNAPSHOT -> new SnapshotSender(source, peer, request, need, missing);
+            case SNAPSHOT -> peer.isNeighbour() ? null : new SnapshotSender(source, peer, request, need, missing);
             case DIVERGED -> null;
         };
         boolean busy = missing > context.tuning().liveWrites()
@@ -258,6 +261,25 @@ public final class Outbound {
         }
         context.report(new Event.VerdictGiven(peer.name(), given));
         peer.send(new Ruling(stream, given, relayed, extent.end(), busy));
+    }
+
+    /** How many of the missing writes the peer should fetch from one source at a time. The rest never wait. */
+    private long obtainableElsewhere(long missing, Coverage held) {
+        if (peer.isNeighbour()) {
+            return 0;
+        }
+        long relayed = missing - held.countMissing(source.confirmations().written());
+        if (!context.settings().hasNeighbours()) {
+            return relayed;
+        }
+        // A whole yard's only copies may be in this stream, and are not held up for the sake of a few others.
+        long atOtherDepots =
+                Math.min(relayed, held.countMissing(source.confirmations().heldByDepots()));
+        return atOtherDepots > context.tuning().liveWrites() ? atOtherDepots : 0;
+    }
+
+    private boolean tracksFrontier() {
+        return peer.role() == Role.TRAIN && context.isDepot();
     }
 
     /** The peer's unknown heads that might descend from writes which it seems to lack. */

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import tideline.clock.MalformedException;
 
 /**
- * Flow control: how many bytes of a stream may be unconfirmed. The window doubles each round trip while confirmations
+ * Flow control: how many bytes of a stream may be unconfirmed. The window grows each round trip while confirmations
  * are prompt and shrinks when they are late, so a fast link fills, and on a slow one a heartbeat is never far behind.
  *
  * @param <T> what the sender wants to be reminded of when a message is confirmed
@@ -67,8 +67,10 @@ public final class Window<T> {
         open = true;
         for (; confirmedMessages < messages; confirmedMessages++) {
             Sent<T> sent = unconfirmed.remove();
-            boolean prompt = nowMillis - sent.atMillis() < PROMPT_MILLIS;
-            limitBytes = Math.clamp(limitBytes + (prompt ? sent.bytes() : -sent.bytes() / 2), minBytes, MAX_BYTES);
+            // Doubling right up to the mark would overshoot it twofold, and all of that is lost if the receiver is.
+            long spareMillis = PROMPT_MILLIS - (nowMillis - sent.atMillis());
+            long growth = spareMillis > 0 ? sent.bytes() * spareMillis / PROMPT_MILLIS : -sent.bytes() / 2;
+            limitBytes = Math.clamp(limitBytes + growth, minBytes, MAX_BYTES);
             unconfirmedBytes -= sent.bytes();
             each.accept(sent.note());
         }

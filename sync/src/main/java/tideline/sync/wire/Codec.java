@@ -26,6 +26,7 @@ import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
@@ -41,6 +42,7 @@ import tideline.sync.wire.Message.Revoked;
 import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.Writes;
 
 /**
@@ -171,6 +173,8 @@ public final class Codec {
                 m.prefix().writeTo(out.oneByte('k')).sized(m.header());
                 payload = m.rest();
             }
+            case TreePlace m -> m.writeTo(out.oneByte('n'));
+            case HeldByDepots m -> m.map().writeChanges(sent.last, out.oneByte('o'));
             case Revoked m -> m.writeTo(out.oneByte('l'));
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
@@ -211,6 +215,8 @@ public final class Codec {
             case 'f' -> new ReclaimedMap(bounded(ClockMap.readFrom(in)));
             case 'j' -> PrefixHeld.readFrom(in);
             case 'k' -> Continuation.readFrom(in);
+            case 'n' -> TreePlace.readFrom(in);
+            case 'o' -> new HeldByDepots(readMap(received.last, in));
             case 'l' -> Revoked.readFrom(in);
             case '.' -> new SnapshotSent(count(in));
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));

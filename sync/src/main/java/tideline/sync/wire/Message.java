@@ -141,6 +141,51 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * A train's place among its neighbours. It tells them and its depot, at first and whenever this changes.
+     *
+     * @param parent the neighbour that it streams with in place of a depot, if any
+     * @param offered what it would give a child, or null if it can serve nobody for now
+     * @param children the first {@link #FAN_OUT} of them. Any other should move to a parent that has room.
+     * @param followers how many trains get their writes through it
+     */
+    @Since(3)
+    record TreePlace(
+            @Nullable String parent, @Nullable Upstream offered, List<String> children, boolean hasRoom, int followers)
+            implements Message {
+        /** Each child takes a whole backlog through its parent's port, and each level adds a hop. */
+        public static final int FAN_OUT = 3;
+
+        public static final int MOST_FOLLOWERS = 10_000;
+
+        void writeTo(ByteWriter out) {
+            out.bool(parent != null);
+            if (parent != null) {
+                out.string(parent);
+            }
+            out.bool(offered != null);
+            if (offered != null) {
+                offered.writeTo(out);
+            }
+            out.list(children, (child, _) -> out.string(child)).bool(hasRoom).varLong(followers);
+        }
+
+        static TreePlace readFrom(ByteReader in) {
+            var place = new TreePlace(
+                    in.bool() ? Clock.readWriter(in) : null,
+                    in.bool() ? Upstream.readFrom(in) : null,
+                    in.list(Clock::readWriter),
+                    in.bool(),
+                    (int) in.upTo(MOST_FOLLOWERS));
+            MalformedException.unless(place.children.size() <= FAN_OUT, "too many children");
+            return place;
+        }
+    }
+
+    /** Between neighbours: writes that some depot is known to hold, and which no train's log need keep for it. */
+    @Since(3)
+    record HeldByDepots(ClockMap map) implements Message {}
+
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {
         long stream();

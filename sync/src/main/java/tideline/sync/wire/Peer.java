@@ -9,6 +9,12 @@ public interface Peer {
 
     Role role();
 
+    /** Whether both ends are trains. Such a link carries only deltas. */
+    boolean isNeighbour();
+
+    /** How many trains get their writes through the peer. */
+    int followers();
+
     /** The version of the protocol that the two ends agreed on. */
     int version();
 

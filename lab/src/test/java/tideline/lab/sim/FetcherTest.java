@@ -1,0 +1,190 @@
+package tideline.lab.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
+import tideline.sync.Status;
+import tideline.sync.wire.Versions;
+
+/** Trains that stand together fetch each write once, whatever becomes of the one that fetches. */
+class FetcherTest extends Yard {
+    private static final int BACKLOG = 600;
+
+    private Machine depot;
+
+    @RepeatedTest(SEEDS)
+    void aYardFetchesItsBacklogOnceAndSendsNoneOfItBack() {
+        List<Machine> trains = leaveAndReturn(12);
+        runUntilAllCaughtUp(trains);
+
+        assertEquals(1, fetchersAmong(trains).size());
+        assertTrue(
+                depot.status().sent().writes() < 1.2 * BACKLOG, depot.status().sent()::toString);
+        assertEquals(0, depot.status().received().duplicates());
+        for (Machine parent : trains) {
+            assertTrue(trains.stream()
+                            .filter(child -> sourceOf(child).equals(parent.toString()))
+                            .count()
+                    <= 3);
+        }
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void eachFollowersWritesCrossTheYardsLinkOnce() {
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(6, "depot-1");
+        keepWriting(fleet.machines().toArray(Machine[]::new));
+        fleet.runFor(ofSeconds(20));
+        finish();
+
+        Status status = depot.status();
+        assertEquals(0, status.received().duplicates());
+        assertEquals(
+                5,
+                status.links().stream()
+                        .filter(link -> link.peerFollows() != null)
+                        .count());
+        assertEquals(1, fetchersAmong(trains).size());
+    }
+
+    @RepeatedTest(SEEDS)
+    void onlyOneTrainTakesOverFromAFetcherThatIsPaused() {
+        requireOneSuccessorAfter(fetcher -> fetcher.loop().pause());
+    }
+
+    @RepeatedTest(SEEDS)
+    void onlyOneTrainTakesOverFromAFetcherThatLosesItsDepot() {
+        requireOneSuccessorAfter(fetcher -> fleet.network().separate(fetcher, depot));
+    }
+
+    @RepeatedTest(SEEDS)
+    void onlyOneTrainTakesOverFromAFetcherWhoseDiskIsFull() {
+        requireOneSuccessorAfter(fetcher -> fetcher.leaveRoomFor(0));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFetcherWithASlowLinkOfItsOwnIsReplaced() {
+        List<Machine> trains = leaveAndReturn(3);
+        fleet.runFor(ofSeconds(2));
+        fleet.network().setRoute(depot, fetchersAmong(trains).getFirst(), Route.slow(1));
+        for (int batch = 0; batch < 6; batch++) {
+            save(depot, BACKLOG);
+        }
+        long slowedMillis = fleet.nowMillis();
+        runUntilAllCaughtUp(trains);
+
+        assertTrue(fleet.nowMillis() - slowedMillis < 60_000, fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aCurrentTrainIsNotHeldBackByOneThatSortsFirst() {
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Runnable back = fleet.network().isolate(trains.getFirst());
+        save(depot, BACKLOG);
+        fleet.runFor(ofSeconds(20));
+        fleet.network().setRoute(depot, trains.getFirst(), Route.slow(1));
+        back.run();
+        runUntilCaughtUp(trains.getFirst());
+
+        assertEquals(List.of(trains.getLast()), fetchersAmong(trains));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aGapThatNoNeighboursLogCoversGoesToTheDepot() {
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(3, "depot-1");
+        keepWriting(depot);
+        keepInTunnel(BEYOND_RETENTION, trains.get(1), trains.get(2));
+        fleet.runUntil(() -> snapshotsInstalled() == 2);
+        finish();
+
+        assertEquals(2, depot.status().sent().snapshots());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFollowerWhoseDepotIsCutOffFromTheFetchersGoesToItsOwn() {
+        List<Machine> depots = addDepots(2);
+        List<Machine> trains = addPairAtTwoDepots();
+        assertEquals(1, fetchersAmong(trains).size());
+        int follower = 1 - trains.indexOf(fetchersAmong(trains).getFirst());
+        fleet.network().separate(depots.get(0), depots.get(1));
+        save(depots.get(follower), 1);
+        fleet.runFor(ofSeconds(7));
+
+        assertTrue(trains.get(follower).shown().containsAll(fleet.clients().saved()));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFollowersWritesReachItsOwnDepotThoughTheFetchersIsCutOffFromIt() {
+        List<Machine> depots = addDepots(2);
+        List<Machine> trains = addPairAtTwoDepots();
+        int follower = 1 - trains.indexOf(fetchersAmong(trains).getFirst());
+        fleet.network().separate(depots.get(0), depots.get(1));
+        save(trains.get(follower), 1);
+        fleet.runFor(ofSeconds(9));
+
+        assertTrue(depots.get(follower).held().containsAll(fleet.clients().saved()));
+        assertEquals(0, trains.get(follower).status().unsentWrites());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void withADepotOfTheOldestReleaseNobodyFollows() {
+        fleet.speak(Versions.OLDEST);
+        depot = fleet.addDepot("depot-1");
+        fleet.speak(Versions.NEWEST);
+        List<Machine> trains = addYard(3, "depot-1");
+
+        assertEquals(trains, fetchersAmong(trains));
+        finish();
+    }
+
+    private void requireOneSuccessorAfter(Consumer<Machine> fault) {
+        List<Machine> trains = new ArrayList<>(leaveAndReturn(8));
+        fleet.runUntil(() -> trains.stream().allMatch(train -> train.held().size() > BACKLOG / 4));
+        Machine fetcher = fetchersAmong(trains).getFirst();
+        trains.remove(fetcher);
+        int held = fetcher.held().size();
+        fault.accept(fetcher);
+        fleet.runFor(ofSeconds(5));
+
+        assertEquals(1, fetchersAmong(trains).size(), fleet::toString);
+        assertTrue(trains.stream().allMatch(train -> train.held().size() > held), fleet::toString);
+        runUntilAllCaughtUp(trains);
+        assertTrue(
+                depot.status().sent().writes() < 1.3 * BACKLOG, depot.status().sent()::toString);
+        assertEquals(0, snapshotsInstalled());
+        finish();
+    }
+
+    /** They come back to a backlog that takes their shared link about ten seconds. */
+    private List<Machine> leaveAndReturn(int count) {
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(count, "depot-1");
+        Runnable back = fleet.cutOffFromDepots(trains);
+        for (int batch = 0; batch < BACKLOG / 5; batch++) {
+            save(depot, 5);
+        }
+        fleet.runFor(ofSeconds(15));
+        fleet.network().share(trains, 6, 200);
+        back.run();
+        return trains;
+    }
+
+    private void runUntilAllCaughtUp(List<Machine> trains) {
+        trains.forEach(this::runUntilCaughtUp);
+    }
+}

@@ -1,0 +1,63 @@
+package tideline.sync.link;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Upstream;
+
+/** A neighbour that this train could follow, with what it last said of itself. */
+record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
+    /**
+     * Leaves out any whose path would close a loop, or runs through a train that has fallen silent. The neighbour may
+     * be about to notice that silence itself.
+     */
+    static List<ParentCandidate> among(List<Session> sessions, String self) {
+        Set<String> answering = new HashSet<>();
+        Set<String> unusable = new HashSet<>();
+        sessions.forEach(session -> (Tree.answers(session) ? answering : unusable)
+                .add(session.link().name()));
+        // A train that has restarted has a new link beside its silent one.
+        unusable.removeAll(answering);
+        unusable.add(self);
+
+        List<ParentCandidate> candidates = new ArrayList<>();
+        for (Session session : sessions) {
+            if (session.neighbouring().peerPlace() instanceof TreePlace place
+                    && place.offered() instanceof Upstream upstream
+                    && Tree.answers(session)
+                    && session.allowsDeltas()
+                    && upstream.path().size() < Upstream.LONGEST_PATH
+                    && upstream.path().stream().noneMatch(unusable::contains)) {
+                candidates.add(new ParentCandidate(session, place, upstream));
+            }
+        }
+        return candidates;
+    }
+
+    /** The best tree, and in that the shallowest place with room. Equals are ordered differently for each train. */
+    static Comparator<ParentCandidate> preferenceOf(String self) {
+        return Comparator.comparing(ParentCandidate::upstream, Upstream.RANK)
+                .thenComparing(candidate -> !candidate.place().hasRoom())
+                .thenComparingInt(candidate -> candidate.upstream().path().size())
+                .thenComparingInt(candidate -> Integer.reverse(candidate.name().hashCode() ^ self.hashCode()));
+    }
+
+    String name() {
+        return session.link().name();
+    }
+
+    boolean hasTakenOn(String child) {
+        return place.children().contains(child);
+    }
+
+    boolean isRootWithFirstChild(String child) {
+        return upstream.path().size() == 1 && place.children().indexOf(child) == 0;
+    }
+
+    boolean isTooFullFor(String child) {
+        return place.children().size() == TreePlace.FAN_OUT && !hasTakenOn(child);
+    }
+}

@@ -1,0 +1,57 @@
+package tideline.sync.wire;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.clock.Clock;
+import tideline.clock.MalformedException;
+
+/**
+ * The way by which the fleet's writes reach a train among its neighbours, as in a path-vector routing protocol.
+ *
+ * @param backlog how far the root is behind its depot, in powers of two: 0 if it is level, and {@link #NO_DEPOT} if it
+ *     has none. It is coarse so that it is seldom news.
+ * @param fetching whether the root is taking a delta from its depot already
+ * @param path the trains' names, from the root to the one that offers this
+ */
+public record Upstream(int backlog, boolean fetching, List<String> path) {
+    public static final int NO_DEPOT = Long.SIZE;
+    public static final int LONGEST_PATH = 64;
+
+    /** By their roots, the best first. */
+    public static final Comparator<Upstream> RANK = Comparator.comparingInt(Upstream::backlog)
+            .thenComparing(upstream -> !upstream.fetching())
+            .thenComparing(Upstream::root);
+
+    public String root() {
+        return path.getFirst();
+    }
+
+    public boolean reachesDepot() {
+        return backlog != NO_DEPOT;
+    }
+
+    public boolean outranks(Upstream other) {
+        return !root().equals(other.root()) && RANK.compare(this, other) < 0;
+    }
+
+    /** As a child of the last train would offer it. */
+    public Upstream through(String child) {
+        return new Upstream(
+                backlog,
+                fetching,
+                Stream.concat(path.stream(), Stream.of(child)).toList());
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varLong(backlog).bool(fetching).list(path, (name, _) -> out.string(name));
+    }
+
+    static Upstream readFrom(ByteReader in) {
+        var upstream = new Upstream((int) in.upTo(NO_DEPOT), in.bool(), in.list(Clock::readWriter));
+        MalformedException.unless(!upstream.path.isEmpty() && upstream.path.size() <= LONGEST_PATH, "bad path");
+        return upstream;
+    }
+}
