@@ -25,6 +25,9 @@ final class StatusReport {
         lines.add("%s (%s) is %s%s"
                 .formatted(text(status, "name"), text(status, "role"), text(status, "state"), asOf(status)));
         lines.addAll(warnings(status));
+        if (status.hasNonNull("source")) {
+            lines.add(line("writes from", text(status, "source")));
+        }
         lines.add(backlog("to receive", largest(links, "missing_writes"), largest(links, "eta_seconds")));
         links.stream()
                 .filter(link -> number(link, "missing_writes") > 0 && link.hasNonNull("method"))
@@ -117,6 +120,10 @@ final class StatusReport {
     private static String link(JsonNode link) {
         if (!link.path("up").asBoolean()) {
             return "no link: " + link.path("down_reason").asText("none tried yet");
+        }
+        if (link.hasNonNull("peer_follows")) {
+            return "linked at version %d, %s; it gets its writes from %s"
+                    .formatted(number(link, "version"), text(link, "peer_state"), text(link, "peer_follows"));
         }
         return "linked at version %d, %s; it lacks %s"
                 .formatted(

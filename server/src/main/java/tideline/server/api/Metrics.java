@@ -126,6 +126,16 @@ public final class Metrics {
         byPeer(out, "link_up", "1 if the link is up.", links, link -> link.up() ? 1 : 0);
         byPeer(out, "link_missing_writes", "Writes that the peer has for us.", links, Status.Link::missingWrites);
         byPeer(out, "link_peer_missing_writes", "Writes that it lacks.", links, Status.Link::peerMissingWrites);
+        byPeer(
+                out,
+                "link_peer_follows_neighbour",
+                "1 if the peer is a train that gets its writes from a neighbour.",
+                links,
+                link -> link.peerFollows() == null ? 0 : 1);
+        if (status.source() instanceof String source) {
+            out.family("source", "gauge", "1 for the depot or neighbour that this train gets its writes from.");
+            out.sample("source", "peer", source, 1);
+        }
         List<Status.Absent> absent = status.absent();
         out.family("absent_seconds_until_snapshot", "gauge", "Until an absent peer falls off the log.");
         absent.forEach(

@@ -31,23 +31,32 @@ export function showFleet(status, writers) {
     ...writers.filter((name) => name !== status.name).map((name) => ({ name, standing: "elsewhere", detail: "not linked to this depot" })),
     ...status.absent.map(absent),
     ...status.links.filter((link) => !link.up).map((link) => unlinked(link, status)),
-    ...status.links.filter((link) => link.up).map(linked),
+    ...status.links.filter((link) => link.up).map((link) => linked(link, status)),
   ];
   // A replica may be in several of those lists. The later ones know more.
   const byName = new Map();
   for (const facts of known) byName.set(facts.name, { ...byName.get(facts.name), ...facts });
   replicas = [...byName.values()].sort((a, b) => names.compare(a.name, b.name));
-  byId("fleet-title").textContent = status.role === "depot" ? "Fleet" : "Depots";
+  byId("fleet-title").textContent = status.role === "depot" ? "Fleet" : status.links.some(isNeighbour) ? "Depots and neighbours" : "Depots";
   draw();
 }
 
-function linked(link) {
+const isNeighbour = (link) => link.role === "train";
+
+/** Which way the writes go, where that is not plain. */
+function flow(link, status) {
+  if (link.peer === status.source && isNeighbour(link)) return "this train's writes come from it";
+  if (link.peer_follows) return `gets its writes from ${link.peer_follows === status.name ? "this train" : link.peer_follows}`;
+  return link.streaming ? "" : "standing by";
+}
+
+function linked(link, status) {
   const current = link.peer_state === "current";
   const timeLeft = link.peer_eta_seconds ? `, ${duration(link.peer_eta_seconds)} left` : "";
   return {
     name: link.peer,
     standing: current ? "current" : "behind",
-    detail: current ? (link.streaming ? "" : "standing by") : `${METHODS[link.peer_method ?? "delta"]}${timeLeft}`,
+    detail: current || !link.streaming ? flow(link, status) : `${METHODS[link.peer_method ?? "delta"]}${timeLeft}`,
     silentSeconds: link.silent_millis / 1000,
     lacks: link.peer_missing_writes,
     unsafe: link.peer_unsent_writes,
@@ -56,7 +65,7 @@ function linked(link) {
 
 /** A train needs one depot at a time, so the others on its list are no worry while it has one. */
 function unlinked(link, status) {
-  const spare = status.role === "train" && status.links.some((other) => other.up);
+  const spare = status.role === "train" && status.links.some((other) => other.up && !isNeighbour(other));
   return { name: link.peer, standing: spare ? "spare" : "silent", detail: spare ? "" : `no link: ${link.down_reason ?? "dialling"}` };
 }
 

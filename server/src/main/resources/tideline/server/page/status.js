@@ -23,7 +23,7 @@ export function showStatus(status) {
   document.title = `${status.name}: ${status.state}`;
   byId("name").textContent = status.name;
   byId("role").textContent = status.role;
-  showSummary(tone, title, [meaning, asOf(status)].join(" "), warnings(status));
+  showSummary(tone, title, [meaning, asOf(status), source(status)].join(" "), warnings(status));
 
   showTransfer("receiving", "To receive", {
     writes: largest(links, "missing_writes"),
@@ -61,10 +61,17 @@ function asOf({ current_as_of_millis: millis }) {
   return `Complete as of ${then.toDateString() === new Date().toDateString() ? then.toLocaleTimeString() : then.toLocaleString()}.`;
 }
 
+function source({ source: peer, links }) {
+  if (!peer) return "";
+  const isNeighbour = links.some((link) => link.peer === peer && link.role === "train");
+  return `It gets its writes from ${isNeighbour ? "its neighbour " : ""}${peer}.`;
+}
+
 /** How the largest backlog is coming, and why. */
 function method(links) {
-  const most = largest(links, "missing_writes");
-  const link = links.find((each) => each.method && each.missing_writes === most);
+  const streams = links.filter((link) => link.streaming);
+  const most = largest(streams, "missing_writes");
+  const link = streams.find((each) => each.method && each.missing_writes === most);
   return most && link ? `Coming ${METHODS[link.method]} from ${link.peer}: ${link.method_reason}.` : "";
 }
 
@@ -110,13 +117,13 @@ function describe(writes, eta, linked, unknown, done) {
   return { tone: "busy", amount, outlook: eta ? `About ${duration(eta)} left` : "Under way", done };
 }
 
-function showFigures({ unsent_writes, received, sent, log, clock_map_entries }) {
+function showFigures({ role, unsent_writes, received, sent, log, clock_map_entries }) {
   const figure = (title, value, note) =>
     element("div", { className: "card" }, element("dt", {}, title), element("dd", {}, value), element("dd", { className: "quiet" }, note));
   const traffic = ({ writes, snapshots, compacted }) =>
     `${counted(writes, "write")}, ${counted(snapshots, "snapshot")}${compacted ? `, ${count(compacted)} compacted` : ""}`;
   byId("figures").replaceChildren(
-    figure("Not yet safe", count(unsent_writes), "own writes that no peer has"),
+    figure("Not yet safe", count(unsent_writes), `own writes that no ${role === "train" ? "depot" : "peer"} has`),
     figure("Received since start", bytes(received.bytes), traffic(received)),
     figure("Sent since start", bytes(sent.bytes), traffic(sent)),
     figure("Log", duration(log.oldest_age_seconds), `${counted(log.writes, "write")} in ${bytes(log.bytes)}`),

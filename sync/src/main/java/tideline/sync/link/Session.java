@@ -250,10 +250,6 @@ final class Session implements Inbound.Link {
 
     Status.Link describe() {
         Heartbeat heartbeat = heard.heartbeat();
-        long missing = inbound.missingWrites()
-                + ((isDepot() ? isStreaming() : link.isNeighbour() && wanted)
-                        ? parts.sink().applier().unappliedWrites()
-                        : 0);
         OptionalLong rate = link.linkBytesPerSecond();
         return new Status.Link(
                 link.name(),
@@ -265,7 +261,7 @@ final class Session implements Inbound.Link {
                 inbound.verdict() == null ? null : inbound.verdict().kind().toString(),
                 inbound.method(),
                 inbound.methodReason(),
-                missing,
+                missingWrites(),
                 inbound.etaSeconds(),
                 outbound.verdict() == null ? null : outbound.verdict().kind().toString(),
                 outbound.method(),
@@ -308,6 +304,15 @@ final class Session implements Inbound.Link {
     @Override
     public boolean settlesForSnapshot(long offeredMillis) {
         return links.settlesForSnapshotFrom(this, offeredMillis);
+    }
+
+    private long missingWrites() {
+        if (isOwnDepot() && !isStreaming()) {
+            return heard.missingFromMap();
+        }
+        boolean bringsFleetsWrites = isDepot() ? isStreaming() : link.isNeighbour() && wanted;
+        return inbound.missingWrites()
+                + (bringsFleetsWrites ? parts.sink().applier().unappliedWrites() : 0);
     }
 
     private boolean isOwnDepot() {
