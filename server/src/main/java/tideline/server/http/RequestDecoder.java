@@ -47,10 +47,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** From any thread. */
     void resumeIfPaused() {
         if (isPaused()) {
-            channel.eventLoop().execute(() -> {
-                channel.config().setAutoRead(true);
-                channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
-            });
+            channel.eventLoop().execute(this::resume);
         }
     }
 
@@ -73,6 +70,18 @@ final class RequestDecoder extends HttpRequestDecoder {
     public void channelReadComplete(ChannelHandlerContext context) throws Exception {
         if (!isPaused()) {
             super.channelReadComplete(context);
+        }
+    }
+
+    /** Calls this handler and not the pipeline, where TLS would swallow a read that has no bytes. */
+    private void resume() {
+        if (channel.pipeline().context(this) instanceof ChannelHandlerContext context) {
+            channel.config().setAutoRead(true);
+            try {
+                channelRead(context, Unpooled.EMPTY_BUFFER);
+            } catch (Exception e) {
+                context.fireExceptionCaught(e);
+            }
         }
     }
 

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestDecoderTest {
@@ -14,7 +18,7 @@ class RequestDecoderTest {
         var channel = new EmbeddedChannel();
         var decoder =
                 new RequestDecoder(channel, () -> channel.inboundMessages().size() < 2);
-        channel.pipeline().addLast(decoder);
+        channel.pipeline().addLast(new LikeTls(), decoder);
 
         channel.writeInbound(Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n".repeat(1000), US_ASCII));
         assertFalse(channel.config().isAutoRead());
@@ -24,6 +28,14 @@ class RequestDecoderTest {
             channel.releaseInbound();
             decoder.resumeIfPaused();
             channel.runPendingTasks();
+        }
+    }
+
+    /** Passes on bytes, but never a read that has none. */
+    private static final class LikeTls extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) {
+            out.add(bytes.readRetainedSlice(bytes.readableBytes()));
         }
     }
 }
