@@ -17,12 +17,13 @@ export interface Operators<Value> {
   $exists?: boolean;
 }
 
-/** A field of the body, or a dotted path into one. */
-export type Path<T> = (keyof T & string) | `${keyof T & string}.${string}`;
+/** A field of the body, a dotted path into one, or the record's id. */
+export type Path<T> = "_id" | (keyof T & string) | `${keyof T & string}.${string}`;
 
 /** The subset that MongoDB and CouchDB share. Top-level fields are checked against `T`, and dotted paths are not. */
 export type Selector<T> = { [Field in keyof T]?: T[Field] | Operators<T[Field]> } & {
   [dotted: `${string}.${string}`]: unknown;
+  _id?: string | Operators<string>;
   $and?: Selector<T>[];
   $or?: Selector<T>[];
 };
@@ -33,6 +34,8 @@ export interface Query<T> extends Pick<Schemas["Query"], "limit" | "bookmark"> {
   sort?: { [Field in Path<T>]?: "asc" | "desc" }[];
   /** The only parts of each body to return. */
   fields?: Path<T>[];
+  /** Each field's conditions may be met by the value shown, or by any one that conflicts with it. */
+  conflicts?: "any";
 }
 
 export interface Page<T> extends Omit<Schemas["QueryPage"], "records"> {

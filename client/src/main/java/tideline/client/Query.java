@@ -13,17 +13,19 @@ import org.jspecify.annotations.Nullable;
  * }
  *
  * @param fields the only parts of each body to return, or null for all
+ * @param conflicts {@code "any"}, or null to select by the values that are shown
  */
 public record Query(
         Json selector,
         List<Map<String, String>> sort,
         @Nullable List<String> fields,
-        long limit) {
+        long limit,
+        @Nullable String conflicts) {
     public static final Query ALL = where(Map.of());
 
     /** @param selector a map or {@link Json}, in the form that MongoDB and CouchDB's Mango share */
     public static Query where(Object selector) {
-        return new Query(Json.of(selector), List.of(), null, Long.MAX_VALUE);
+        return new Query(Json.of(selector), List.of(), null, Long.MAX_VALUE, null);
     }
 
     /** Each further field breaks the ties of those before, and the id breaks the rest. */
@@ -36,15 +38,20 @@ public record Query(
     }
 
     public Query only(List<String> fields) {
-        return new Query(selector, sort, List.copyOf(fields), limit);
+        return new Query(selector, sort, List.copyOf(fields), limit, conflicts);
     }
 
     public Query atMost(long limit) {
-        return new Query(selector, sort, fields, limit);
+        return new Query(selector, sort, fields, limit, conflicts);
+    }
+
+    /** Lets each field's conditions be met by the value that is shown, or by any one that conflicts with it. */
+    public Query orAnyConflict() {
+        return new Query(selector, sort, fields, limit, "any");
     }
 
     private Query thenBy(Map<String, String> field) {
         return new Query(
-                selector, Stream.concat(sort.stream(), Stream.of(field)).toList(), fields, limit);
+                selector, Stream.concat(sort.stream(), Stream.of(field)).toList(), fields, limit, conflicts);
     }
 }

@@ -42,11 +42,19 @@ record Reads(Http http, Wait condition) {
             @Nullable List<String> fields,
             long limit,
             @Nullable String bookmark,
-            boolean count) {
+            boolean count,
+            @Nullable String conflicts) {
         static Json of(String collection, Query query, long mostRecords, @Nullable String bookmark, boolean count) {
             long limit = Math.min(query.limit(), mostRecords);
-            return Json.of(
-                    new Question(collection, query.selector(), query.sort(), query.fields(), limit, bookmark, count));
+            return Json.of(new Question(
+                    collection,
+                    query.selector(),
+                    query.sort(),
+                    query.fields(),
+                    limit,
+                    bookmark,
+                    count,
+                    query.conflicts()));
         }
     }
 

@@ -12,7 +12,7 @@ public interface Candidates {
         void accept(SortKey key);
     }
 
-    /** Visits every match. The keys that it gives need not have their sort values. */
+    /** Visits every match. The keys that it gives may be {@link SortKey#UNKNOWN}. */
     void visitAll(Visitor visitor);
 
     /** Visits at least every match that {@code top} wants by the end. The visitor is filling it meanwhile. */

@@ -1,6 +1,9 @@
 package tideline.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 
 /**
@@ -9,27 +12,18 @@ import tideline.clock.ByteWriter;
  *
  * <pre>
  * string   STRING | UTF-8, with 00 as 00 ff | 00 01
- * number   NUMBER | sign | exponent | significant digits | 00      all after the sign inverted if it is negative
+ * number   NUMBER | see {@link NumberKeys}
  * </pre>
  */
 public final class Collation {
     static final byte END = 0;
-    static final byte MISSING = 0x10;
+    public static final byte MISSING = 0x10;
     static final byte NULL = 0x20;
     static final byte NUMBER = 0x30;
     static final byte STRING = 0x40;
     static final byte OBJECT = 0x50;
     static final byte ARRAY = 0x60;
     static final byte BOOLEAN = 0x70;
-
-    private static final int NEGATIVE = 1;
-    private static final int ZERO = 2;
-    private static final int POSITIVE = 3;
-
-    /** An exponent this close to zero takes one byte. */
-    private static final int SHORT_EXPONENT = 100;
-
-    private static final int MAX_EXPONENT_DIGITS = 18;
 
     private Collation() {}
 
@@ -51,36 +45,48 @@ public final class Collation {
         out.oneByte(0).oneByte(1);
     }
 
-    /** From the text of a JSON number, so that no digit is lost however many there are. */
-    static byte[] number(String text) {
-        int mark = Math.max(text.indexOf('e'), text.indexOf('E'));
-        int end = mark < 0 ? text.length() : mark;
-        int point = text.indexOf('.') < 0 ? end : text.indexOf('.');
-        int first = 0;
-        while (first < end && text.charAt(first) <= '0') {
-            first++;
+    /** Writes the key of a number or of a string without escapes, from valid JSON. For anything else it returns false. */
+    public static boolean tryWrite(byte[] json, int from, int to, ByteWriter out) {
+        if (json[from] == '-' || (json[from] >= '0' && json[from] <= '9')) {
+            NumberKeys.write(json, from, to, out.oneByte(NUMBER));
+            return true;
         }
-        if (first == end) {
-            return new byte[] {NUMBER, ZERO};
+        boolean isPlainString = json[from] == '"';
+        for (int at = from + 1; isPlainString && at < to; at++) {
+            isPlainString = json[at] != '\\';
         }
-        while (text.charAt(end - 1) <= '0') {
-            end--;
+        if (isPlainString) {
+            out.oneByte(STRING).raw(json, from + 1, to - from - 2).oneByte(0).oneByte(1);
         }
+        return isPlainString;
+    }
 
-        boolean negative = text.charAt(0) == '-';
-        ByteWriter out = new ByteWriter(end + 12).oneByte(NUMBER).oneByte(negative ? NEGATIVE : POSITIVE);
-        long placesBeforePoint = first < point ? point - first : point + 1 - first;
-        writeExponent(placesBeforePoint + (mark < 0 ? 0 : exponent(text.substring(mark + 1))), out);
-        for (int at = first; at < end; at++) {
-            if (at != point) {
-                out.oneByte(text.charAt(at));
+    /** The string that has this key. Null if it is no string's, or if the string has half of a surrogate pair. */
+    static @Nullable String textOf(byte[] key) {
+        ByteWriter utf8 = new ByteWriter(key.length);
+        for (int at = 1; at < key.length - 2; at += key[at] == 0 ? 2 : 1) {
+            utf8.oneByte(key[at]);
+        }
+        String text = new String(utf8.toBytes(), UTF_8);
+        ByteWriter again = new ByteWriter(key.length);
+        writeString(text, again);
+        return Arrays.equals(key, again.toBytes()) ? text : null;
+    }
+
+    /** Where the scalar's key that starts here ends, or -1 if that is beyond the limit. */
+    public static int endOfScalar(byte[] bytes, int from, int limit) {
+        return switch (bytes[from]) {
+            case NUMBER -> NumberKeys.endOf(bytes, from + 1, limit);
+            case BOOLEAN -> from + 2;
+            case STRING -> {
+                int at = from + 1;
+                while (at + 1 < limit && (bytes[at] != 0 || bytes[at + 1] != 1)) {
+                    at++;
+                }
+                yield at + 1 < limit ? at + 2 : -1;
             }
-        }
-        byte[] bytes = out.oneByte(END).toBytes();
-        for (int at = 2; negative && at < bytes.length; at++) {
-            bytes[at] = (byte) ~bytes[at];
-        }
-        return bytes;
+            default -> from + 1;
+        };
     }
 
     /** Whether it is a number, a string or a boolean. Null is not, since selectors take it to mean missing as well. */
@@ -90,20 +96,5 @@ public final class Collation {
 
     public static int compare(byte[] one, byte[] other) {
         return Arrays.compareUnsigned(one, other);
-    }
-
-    /** Numbers whose exponents have more than 18 digits are not told apart by them. */
-    private static long exponent(String text) {
-        String digits = text.replaceFirst("^[-+]?0*", "");
-        long size = digits.length() > MAX_EXPONENT_DIGITS ? Long.MAX_VALUE / 2 : Long.parseLong("0" + digits);
-        return text.charAt(0) == '-' ? -size : size;
-    }
-
-    private static void writeExponent(long exponent, ByteWriter out) {
-        if (Math.abs(exponent) <= SHORT_EXPONENT) {
-            out.oneByte(0x80 + (int) exponent);
-        } else {
-            out.oneByte(exponent < 0 ? 0 : 0xff).fixedLong(exponent);
-        }
     }
 }

@@ -1,31 +1,99 @@
 package tideline.query;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.store.RecordCursor;
 import tideline.store.View;
 
-/** Finds a query's matches by reading its collection in order of id. */
+/** Finds a query's matches by reading its collection in order of id, or as much of it as conditions on the id leave. */
 public record CollectionScan(Query query, View view) implements Candidates {
+    /** Whether the selector names its records one by one, which no index can beat. */
+    public static boolean isListOfIds(Query query) {
+        return listedIds(query).isPresent();
+    }
+
+    public static boolean isBoundedById(Query query) {
+        return isListOfIds(query)
+                || bounds(query, true).findAny().isPresent()
+                || bounds(query, false).findAny().isPresent();
+    }
+
     @Override
     public void visitAll(Visitor visitor) {
-        visit("", () -> true, visitor);
+        visit(null, () -> true, visitor);
     }
 
     @Override
     public void visitBest(TopKeys top, Visitor visitor) {
         if (query.sort().fields().isEmpty()) {
-            visit(top.after() instanceof SortKey after ? after.idText() : "", () -> top.cutoff() == null, visitor);
+            visit(top.after() instanceof SortKey after ? after.idText() : null, () -> top.cutoff() == null, visitor);
         } else {
             visitAll(visitor);
         }
     }
 
-    private void visit(String afterId, BooleanSupplier wantsMore, Visitor visitor) {
-        try (RecordCursor records = view.scan(query.collection(), "", afterId)) {
-            while (wantsMore.getAsBoolean() && records.nextRecord() instanceof Merged record) {
-                visitor.check(record);
+    private void visit(@Nullable String afterId, BooleanSupplier wantsMore, Visitor visitor) {
+        Optional<List<String>> listed = listedIds(query);
+        if (listed.isPresent()) {
+            listed.get().stream().takeWhile(_ -> wantsMore.getAsBoolean()).forEach(id -> read(id, visitor));
+            return;
+        }
+        byte[] last = bounds(query, false).min(Collation::compare).orElse(null);
+        String first = Stream.concat(
+                        bounds(query, true),
+                        Stream.ofNullable(afterId).map(id -> Value.of(id).key()))
+                .max(Collation::compare)
+                .map(Collation::textOf)
+                .orElse("");
+        if (!first.isEmpty()) {
+            read(first, visitor);
+        }
+        try (RecordCursor records = view.scan(query.collection(), "", first)) {
+            while (wantsMore.getAsBoolean()
+                    && records.next()
+                    && (last == null
+                            || Collation.compare(Value.of(records.key().id()).key(), last) <= 0)) {
+                if (records.record() instanceof Merged record) {
+                    visitor.check(record);
+                }
             }
         }
+    }
+
+    private void read(String id, Visitor visitor) {
+        if (view.get(new Key(query.collection(), id)) instanceof Merged record) {
+            visitor.check(record);
+        }
+    }
+
+    /** They may let in more than the conditions do, which are checked anyway. */
+    private static Stream<byte[]> bounds(Query query, boolean areLower) {
+        return query.selector()
+                .conjuncts()
+                .flatMap(condition -> condition instanceof Selector.Beyond beyond
+                                && beyond.path().isId()
+                                && beyond.above() == areLower
+                        ? Stream.of(beyond.bound())
+                        : Stream.empty());
+    }
+
+    /** In order. */
+    private static Optional<List<String>> listedIds(Query query) {
+        return query.selector()
+                .conjuncts()
+                .flatMap(condition -> condition instanceof Selector.OneOf(var path, var keys) && path.isId()
+                        ? Stream.of(keys)
+                        : Stream.empty())
+                .findFirst()
+                .map(keys -> keys.stream()
+                        .map(Collation::textOf)
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 }

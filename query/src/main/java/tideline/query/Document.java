@@ -1,17 +1,16 @@
 package tideline.query;
 
 import java.util.List;
-import java.util.Set;
-import tideline.record.Merged;
+import java.util.function.Predicate;
 
 /** What a selector looks at: a record's body, or as much of it as an index entry has. */
 public interface Document {
     /** See {@link FieldPath#valuesIn}. */
     List<Value> at(FieldPath path);
 
-    /** @param fields all the top-level fields that will be asked about */
-    static Document of(Merged record, Set<String> fields) {
-        return new RecordDocument(record, fields, () -> {});
+    /** Whether the test holds with one of the values that lost in a path's field put in place of the one shown. */
+    default boolean anyConflictAt(FieldPath path, Predicate<Document> test) {
+        return false;
     }
 
     /** The one value that a record sorts by. A path that leads to several sorts as an array of them. */

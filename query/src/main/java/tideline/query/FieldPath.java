@@ -7,19 +7,33 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tideline.budget.Limit;
 
-/** A dotted path into a record's body, such as {@code site.line}. A dot that is part of a name is written {@code \.}. */
+/**
+ * A dotted path into a record's body, such as {@code site.line}. A dot that is part of a name is written {@code \.}.
+ *
+ * @param names none for the record's id, which is written {@code _id}. A field of that name is written {@code \_id}
+ */
 public record FieldPath(List<String> names) {
     private static final Pattern SEPARATOR = Pattern.compile("(?<!\\\\)\\.");
     private static final Pattern POSITION = Pattern.compile("0|[1-9][0-9]{0,8}");
 
+    private static final String ID = "_id";
+
     static FieldPath parse(String text, InputNode where) {
+        if (text.equals(ID)) {
+            return new FieldPath(List.of());
+        }
         String[] names = SEPARATOR.split(text, Limit.PATH_PARTS.max() + 1);
         where.requireWithin(Limit.PATH_PARTS, names.length);
+        names[0] = names[0].equals("\\" + ID) ? ID : names[0];
         return new FieldPath(
                 Arrays.stream(names).map(name -> name.replace("\\.", ".")).toList());
     }
 
-    /** The body's own field that it starts in. */
+    public boolean isId() {
+        return names.isEmpty();
+    }
+
+    /** The body's own field that it starts in, unless it is the id. */
     public String field() {
         return names.getFirst();
     }
@@ -43,6 +57,9 @@ public record FieldPath(List<String> names) {
 
     @Override
     public String toString() {
+        if (isId() || names.equals(List.of(ID))) {
+            return isId() ? ID : "\\" + ID;
+        }
         return String.join(
                 ".", names.stream().map(name -> name.replace(".", "\\.")).toList());
     }

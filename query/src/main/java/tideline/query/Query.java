@@ -18,6 +18,7 @@ import tideline.record.Key;
  * @param projection null for whole records
  * @param after where the page before ended
  * @param count whether only the number of matches is wanted
+ * @param anyConflict whether the selector looks at conflicting values too
  */
 public record Query(
         String collection,
@@ -26,10 +27,11 @@ public record Query(
         @Nullable Projection projection,
         int limit,
         @Nullable Bookmark after,
-        boolean count) {
+        boolean count,
+        boolean anyConflict) {
 
     private static final List<String> MEMBERS =
-            List.of("collection", "selector", "sort", "fields", "limit", "bookmark", "count");
+            List.of("collection", "selector", "sort", "fields", "limit", "bookmark", "count", "conflicts");
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 10_000;
 
@@ -55,16 +57,18 @@ public record Query(
         }
         collection.require(Key.isCollection(collection.string()), "give a name that matches [a-z][a-z0-9_-]{0,63}.");
         Sort sort = new Sort(given.get("sort") instanceof InputNode node ? sortFields(node) : List.of());
+        boolean anyConflict = given.get("conflicts") instanceof InputNode node && isAny(node);
         var query = new Query(
                 collection.string(),
                 given.get("selector") instanceof InputNode node
-                        ? SelectorParser.parse(node)
+                        ? new SelectorParser(anyConflict).parse(node)
                         : new Selector.And(List.of()),
                 sort,
                 given.get("fields") instanceof InputNode node ? Projection.of(paths(node)) : null,
                 given.get("limit") instanceof InputNode node ? limit(node) : DEFAULT_LIMIT,
                 given.get("bookmark") instanceof InputNode node ? bookmark(node, sort) : null,
-                given.get("count") instanceof InputNode node && node.truth());
+                given.get("count") instanceof InputNode node && node.truth(),
+                anyConflict);
         whole.requireWithin(Limit.QUERY_CONDITIONS, query.selector().paths().count());
         return query;
     }
@@ -79,6 +83,7 @@ public record Query(
     /** The top-level fields that the selector and the sort look at. */
     Set<String> fieldsRead() {
         return Stream.concat(selector.paths(), sort.fields().stream().map(Sort.By::path))
+                .filter(path -> !path.isId())
                 .map(FieldPath::field)
                 .collect(toSet());
     }
@@ -91,7 +96,15 @@ public record Query(
 
     private static List<Sort.By> sortFields(InputNode list) {
         list.requireWithin(Limit.SORT_FIELDS, list.elements().size());
-        return list.elements().stream().map(Query::sortField).toList();
+        // Ties are in order of id anyway, and nothing after the id can matter.
+        return list.elements().stream().map(Query::sortField).toList().stream()
+                .takeWhile(by -> !by.path().isId() || by.descending())
+                .toList();
+    }
+
+    private static boolean isAny(InputNode conflicts) {
+        conflicts.require(conflicts.string().equals("any"), "give \"any\", or leave this out.");
+        return true;
     }
 
     private static Sort.By sortField(InputNode field) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Field;
 import tideline.record.Merged;
@@ -43,6 +44,9 @@ final class RecordDocument implements Document {
 
     @Override
     public List<Value> at(FieldPath path) {
+        if (path.isId()) {
+            return List.of(Value.of(record.key().id()));
+        }
         if (!path.field().equals(parsedName)) {
             parsedName = path.field();
             parsed = jsonOf(parsedName) instanceof byte[] json ? Value.parse(json) : Value.MISSING;
@@ -51,6 +55,20 @@ final class RecordDocument implements Document {
             requireWanted.run();
         }
         return path.valuesIn(parsed);
+    }
+
+    @Override
+    public boolean anyConflictAt(FieldPath path, Predicate<Document> test) {
+        for (Merged.Conflict conflict : record.conflicts()) {
+            if (conflict.field().name().equals(path.field())) {
+                requireWanted.run();
+                List<Value> values = path.valuesIn(conflict.field().json());
+                if (test.test(_ -> values)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private byte @Nullable [] jsonOf(String name) {

@@ -1,5 +1,7 @@
 package tideline.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -51,7 +53,7 @@ public final class Search {
 
     private @Nullable SortKey readKey(String id) {
         return view.get(new Key(query.collection(), id)) instanceof Merged record
-                ? query.sort().keyOf(documentOf(record), id)
+                ? query.sort().keyOf(documentOf(record), id.getBytes(UTF_8))
                 : null;
     }
 
@@ -70,7 +72,7 @@ public final class Search {
         public void check(Merged record) {
             Document document = documentOf(record);
             if (query.selector().matches(document)) {
-                found.accept(query.sort().keyOf(document, record.key().id()));
+                found.accept(query.sort().keyOf(document, record.key().id().getBytes(UTF_8)));
             }
         }
 

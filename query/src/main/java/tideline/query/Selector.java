@@ -58,6 +58,19 @@ public sealed interface Selector {
         }
     }
 
+    /** One field's conditions, which the value that is shown may meet, or any one of those that conflict with it. */
+    record AnyValue(FieldPath path, Selector conditions) implements Selector {
+        @Override
+        public boolean matches(Document document) {
+            return conditions.matches(document) || document.anyConflictAt(path, conditions::matches);
+        }
+
+        @Override
+        public Stream<FieldPath> paths() {
+            return conditions.paths();
+        }
+    }
+
     /** True if any value at the path passes the test, or any element of one that is an array. */
     sealed interface FieldTest extends Selector {
         FieldPath path();

@@ -4,34 +4,39 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import tideline.query.Selector.And;
+import tideline.query.Selector.AnyValue;
 import tideline.query.Selector.Beyond;
 import tideline.query.Selector.Exists;
 import tideline.query.Selector.Not;
 import tideline.query.Selector.OneOf;
 import tideline.query.Selector.Or;
 
-/** Reads the selectors that CouchDB's Mango and MongoDB share. */
-final class SelectorParser {
-    private SelectorParser() {}
-
-    static Selector parse(InputNode selector) {
-        return new And(selector.members().stream().map(SelectorParser::member).toList());
+/**
+ * Reads the selectors that CouchDB's Mango and MongoDB share.
+ *
+ * @param anyConflict whether a field's conflicting values count too
+ */
+record SelectorParser(boolean anyConflict) {
+    Selector parse(InputNode selector) {
+        return new And(selector.members().stream().map(this::member).toList());
     }
 
-    private static Selector member(InputNode member) {
+    private Selector member(InputNode member) {
         return switch (member.name()) {
             case "$and" -> new And(selectors(member));
             case "$or" -> new Or(selectors(member));
             default -> {
                 member.require(!isOperator(member), "name a field here, or use $and or $or.");
-                yield field(FieldPath.parse(member.name(), member), member);
+                FieldPath path = FieldPath.parse(member.name(), member);
+                Selector conditions = field(path, member);
+                yield anyConflict && !path.isId() ? new AnyValue(path, conditions) : conditions;
             }
         };
     }
 
-    private static List<Selector> selectors(InputNode list) {
+    private List<Selector> selectors(InputNode list) {
         list.require(!list.elements().isEmpty(), "give at least one selector.");
-        return list.elements().stream().map(SelectorParser::parse).toList();
+        return list.elements().stream().map(this::parse).toList();
     }
 
     /** An object without operators is a value to be equal to, as anything else is. */

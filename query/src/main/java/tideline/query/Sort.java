@@ -1,7 +1,5 @@
 package tideline.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,9 +7,12 @@ import java.util.List;
 public record Sort(List<By> fields) implements Comparator<SortKey> {
     public record By(FieldPath path, boolean descending) {}
 
-    SortKey keyOf(Document document, String id) {
-        return new SortKey(
-                fields.stream().map(by -> document.sortValue(by.path()).key()).toList(), id.getBytes(UTF_8));
+    public SortKey keyOf(Document document, byte[] id) {
+        return new SortKey(valuesOf(document), id);
+    }
+
+    public List<byte[]> valuesOf(Document document) {
+        return fields.stream().map(by -> document.sortValue(by.path()).key()).toList();
     }
 
     @Override

@@ -11,6 +11,9 @@ import java.util.List;
  * @param id in UTF-8
  */
 public record SortKey(List<byte[]> values, byte[] id) {
+    /** Stands for a match that is only counted. */
+    public static final SortKey UNKNOWN = new SortKey(List.of(), new byte[0]);
+
     public String idText() {
         return new String(id, UTF_8);
     }

@@ -66,18 +66,18 @@ public sealed interface Value {
         }
     }
 
+    static Scalar of(String text) {
+        ByteWriter out = new ByteWriter(text.length() + 3);
+        Collation.writeString(text, out);
+        return new Scalar(out.toBytes());
+    }
+
     /** @param json valid JSON text */
     static Value parse(byte[] json) {
         // Most fields that are asked about are a number or a plain string, and making a parser would cost more.
-        if (json[0] == '-' || (json[0] >= '0' && json[0] <= '9')) {
-            return new Scalar(Collation.number(new String(json, ISO_8859_1)));
-        }
-        if (json[0] == '"' && !hasEscapes(json)) {
-            byte[] key = Arrays.copyOf(json, json.length + 1);
-            key[0] = Collation.STRING;
-            key[json.length - 1] = 0;
-            key[json.length] = 1;
-            return new Scalar(key);
+        ByteWriter key = new ByteWriter(Math.min(json.length + 2, 64));
+        if (Collation.tryWrite(json, 0, json.length, key)) {
+            return new Scalar(key.toBytes());
         }
         try (JsonParser parser = JSON.createParser(json)) {
             parser.nextToken();
@@ -109,24 +109,11 @@ public sealed interface Value {
                 }
                 yield new Members(members);
             }
-            case VALUE_STRING -> {
-                ByteWriter out = new ByteWriter(json.getTextLength() + 3);
-                Collation.writeString(json.getText(), out);
-                yield new Scalar(out.toBytes());
-            }
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new Scalar(Collation.number(json.getText()));
+            case VALUE_STRING -> of(json.getText());
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parse(json.getText().getBytes(ISO_8859_1));
             case VALUE_FALSE -> new Scalar(new byte[] {Collation.BOOLEAN, 0});
             case VALUE_TRUE -> new Scalar(new byte[] {Collation.BOOLEAN, 1});
             default -> NULL;
         };
-    }
-
-    private static boolean hasEscapes(byte[] json) {
-        for (byte each : json) {
-            if (each == '\\') {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -54,8 +54,9 @@ class CollationTest {
         List<String> digits = List.of("0", "0", "1", "9", "12345678901234567890");
         String whole = text(digits, 1).replaceFirst("^0+(?=.)", "");
         String fraction = random.nextBoolean() ? "" : "." + text(digits, 1);
-        String exponent = List.of("", "", "e0", "E+1", "e-1", "e100", "e101", "e-101", "e-0300", "e99999")
-                .get(random.nextInt(10));
+        String exponent = List.of(
+                        "", "", "e0", "E+1", "e-1", "e59", "e-61", "e100", "e101", "e-101", "e-0300", "e99999")
+                .get(random.nextInt(12));
         return (random.nextBoolean() ? "-" : "") + whole + fraction + exponent;
     }
 

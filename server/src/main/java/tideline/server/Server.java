@@ -123,8 +123,8 @@ public final class Server implements AutoCloseable {
                 stored.storage().log().extent().end());
         folder.reserve().refill();
         Storage storage = stored.storage();
-        QueryEngine queries = resources.add(new QueryEngine(
-                folder.indexes(), storage.store(), storage.log(), storage.lineage(), this::isCatchingUp));
+        QueryEngine queries = resources.add(
+                new QueryEngine(folder.indexes(), stored.store(), storage.log(), storage.lineage(), disk));
         var answers = new SpoolSpace(config.data(), HeapShare.ANSWER_SPOOLS.bytes(), disk, DiskShare.ANSWER_SPOOLS);
         var bodies = new SpoolSpace(config.data(), HeapShare.BODY_SPOOLS.bytes(), disk, DiskShare.BODY_SPOOLS);
         // Bodies do not give way, since they are writes themselves.
@@ -188,10 +188,6 @@ public final class Server implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-    }
-
-    private boolean isCatchingUp() {
-        return replica.state() == State.CATCHING_UP || replica.state() == State.RESTORING;
     }
 
     private void openDoors() {

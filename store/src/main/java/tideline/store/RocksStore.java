@@ -21,6 +21,7 @@ import tideline.store.prepared.SnapshotPreparer;
 import tideline.store.rocks.Database;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
+import tideline.store.run.Run;
 import tideline.store.snapshot.ChunkMaker;
 import tideline.store.snapshot.CostEstimator;
 import tideline.store.snapshot.CostEstimator.Estimate;
@@ -108,8 +109,10 @@ public final class RocksStore implements Store {
     @Override
     public void applyLocal(List<Write> writes, List<Spans> spans) {
         long highestStamp = writes.stream().mapToLong(Write::stamp).max().orElse(0);
-        tiers.add(List.of(Fold.writes(writes)), applied -> applied.advance(spans, highestStamp));
+        List<Run> runs = List.of(Fold.writes(writes));
+        tiers.add(runs, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
+        tiers.listener().afterWrites(runs, false);
     }
 
     @Override
@@ -174,6 +177,12 @@ public final class RocksStore implements Store {
                     public void install(Staging staging, ClockMap map, long highestStamp, ClockMap reclaimed) {
                         tiers.install(staging, new Applied(map, highestStamp, new Reclamation(reclaimed, false)));
                         sweeper.request();
+                        tiers.listener().afterInstall();
+                    }
+
+                    @Override
+                    public StoreListener listener() {
+                        return tiers.listener();
                     }
                 });
     }
@@ -209,6 +218,25 @@ public final class RocksStore implements Store {
     public void reclaim(ClockMap map) {
         tiers.relabel(now -> now.raisedTo(map, lineage));
         sweeper.request();
+    }
+
+    /** As {@link #view}, with the rows as they are stored. */
+    public RowSource rows() {
+        return openView();
+    }
+
+    /** Replaces the listener. Any step that the new one misses is in a view that is taken after this call. */
+    public void listen(StoreListener listener) {
+        tiers.listen(listener);
+    }
+
+    /** Whether large batches of remote writes have come in the last moments. */
+    public boolean isTakingBacklog() {
+        return tiers.isTakingBacklog();
+    }
+
+    public StoreHost host() {
+        return host;
     }
 
     /** Blocks until the removals that have been {@linkplain #reclaim reclaimed} are gone. */
@@ -265,12 +293,11 @@ public final class RocksStore implements Store {
             return openView();
         }
         try {
-            tiers.flush();
+            return new ContentsView(tiers.flushAndRetainDisk(), new HotRecords(0));
         } catch (DiskFullException _) {
             // No flush can succeed, so the runs stay on the heap with or without this view.
             return openView();
         }
-        return new ContentsView(tiers.retain().onDisk(), new HotRecords(0));
     }
 
     private void show(List<Block> blocks) {
@@ -279,8 +306,10 @@ public final class RocksStore implements Store {
         }
         List<Spans> spans = blocks.stream().map(Block::spans).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
-        tiers.add(blockFolder.fold(blocks), applied -> applied.advance(spans, highestStamp));
+        List<Run> runs = blockFolder.fold(blocks);
+        tiers.add(runs, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
+        tiers.listener().afterWrites(runs, true);
     }
 
     /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */

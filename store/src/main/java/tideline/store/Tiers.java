@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
@@ -54,6 +56,7 @@ final class Tiers implements AutoCloseable {
     private volatile boolean hasBlobs;
 
     private volatile boolean closed;
+    private volatile StoreListener listener = StoreListener.NONE;
     private volatile @Nullable FlushSpool spool;
 
     Tiers(Database database, Lineage lineage, Workers workers, StoreHost host) {
@@ -92,12 +95,25 @@ final class Tiers implements AutoCloseable {
     /** Shows more runs, and the map that goes with them, at one instant. */
     void add(List<Run> runs, UnaryOperator<Applied> advance) {
         runs.forEach(run -> appliedBytes.add(run.inputBytes()));
-        update(now -> now.adding(runs, advance.apply(now.applied())));
+        update(now -> {
+            Contents next = now.adding(runs, advance.apply(now.applied()));
+            listener.beforeWrites(stepOf(next), runs);
+            return next;
+        });
         for (List<Layer> crowd = crowd(); !crowd.isEmpty(); crowd = crowd()) {
             List<Layer> parts = crowd;
             Layer merged = Layer.merge(parts);
             update(now -> now.replacing(parts, merged));
         }
+    }
+
+    /** Returns once no step is under way that the listener before was told of. */
+    synchronized void listen(StoreListener next) {
+        listener = next;
+    }
+
+    StoreListener listener() {
+        return listener;
     }
 
     /** Of all the rows that were added since the store was opened. */
@@ -126,6 +142,16 @@ final class Tiers implements AutoCloseable {
         whileIngesting(this::flushRuns);
     }
 
+    /** As {@link #retain}, for just what a flush has left on disk. An install in between would leave that at no one step. */
+    Contents flushAndRetainDisk() {
+        AtomicReference<Contents> flushed = new AtomicReference<>();
+        whileIngesting(() -> {
+            flushRuns();
+            flushed.set(retain().onDisk());
+        });
+        return Objects.requireNonNull(flushed.get());
+    }
+
     /** Waits for a flush that is under way, and makes another only if that one did not free enough. */
     void flushWhileAbove(long heapBytes) {
         if (contents().heapBytes() > heapBytes) {
@@ -149,11 +175,12 @@ final class Tiers implements AutoCloseable {
             // This join may walk years of lineage, so local writes wait only for one of what they have added since.
             Applied before = contents().applied();
             Applied joined = before.join(label, lineage);
-            ingest(
-                    snapshot,
-                    flushed,
-                    (now, rows) -> now.afterInstall(
-                            rows, flushed, joined.join(now.applied().since(before), lineage)));
+            ingest(snapshot, flushed, (now, rows) -> {
+                Contents next = now.afterInstall(
+                        rows, flushed, joined.join(now.applied().since(before), lineage));
+                listener.beforeInstall(stepOf(next));
+                return next;
+            });
             installs.incrementAndGet();
             database.noteInstall();
         });
@@ -278,6 +305,11 @@ final class Tiers implements AutoCloseable {
             }
         }
         return List.of();
+    }
+
+    private static StoreListener.Step stepOf(Contents contents) {
+        return new StoreListener.Step(
+                contents.step(), contents.applied().map(), contents.applied().highestStamp());
     }
 
     /** Under a lock: were it retried on a conflict, steady writes could keep a slower change from ever being made. */

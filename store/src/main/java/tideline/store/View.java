@@ -11,6 +11,9 @@ public interface View extends AutoCloseable {
     /** Exactly the writes that this view shows. */
     ClockMap applied();
 
+    /** Counts the changes to what is applied, since the store was opened. See {@link StoreListener}. */
+    long step();
+
     /** Of all those writes, including any that left no value behind. */
     long highestStamp();
 

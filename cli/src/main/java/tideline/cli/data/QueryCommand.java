@@ -32,6 +32,9 @@ public final class QueryCommand extends ReadCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: all.")
     private long limit = Long.MAX_VALUE;
 
+    @Option(names = "--any-conflict", description = "Match by conflicting values too, and not only by those shown.")
+    private boolean anyConflict;
+
     @Option(names = "--count", description = "Print only how many match.")
     private boolean count;
 
@@ -53,6 +56,7 @@ public final class QueryCommand extends ReadCommand {
             String field = by.replaceFirst(":(asc|desc)$", "");
             query = by.endsWith(":desc") ? query.descending(field) : query.ascending(field);
         }
+        query = anyConflict ? query.orAnyConflict() : query;
         return fields == null ? query : query.only(fields);
     }
 }

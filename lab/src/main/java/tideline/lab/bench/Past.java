@@ -71,6 +71,7 @@ final class Past implements AutoCloseable {
     /** As {@link #preload}, for every defect in place of every asset. */
     void preloadDefects() throws IOException, InterruptedException {
         Preload preload = Preload.ofDefects(site.workload(), lineage, history.nowMillis() - 1000);
+        history.followPreloadOfDefects(preload);
         run(site.workload().defects(), false, preload::next);
     }
 
@@ -103,6 +104,11 @@ final class Past implements AutoCloseable {
         Supplier<List<Write>> others = history.next(stretchWrites);
         submit(() -> Stream.concat(others.get().stream(), Stream.of(write)).toList(), true);
         encoder.deliverAll();
+    }
+
+    /** Does the compaction that a running depot would have done by now. */
+    void settle() {
+        folder.settle();
     }
 
     /** Gives these trains all that the depot holds so far, as if they had been linked until this moment. */

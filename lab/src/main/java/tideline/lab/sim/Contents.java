@@ -39,6 +39,11 @@ record Contents(
         return new Contents(otherRecords, applied, highestStamp, writes, reclaimed);
     }
 
+    @Override
+    public long step() {
+        return writes.size();
+    }
+
     RecordState stateOf(Key key) {
         return records.getOrDefault(key, RecordState.EMPTY);
     }

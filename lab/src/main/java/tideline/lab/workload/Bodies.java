@@ -82,7 +82,7 @@ final class Bodies {
         Field gauge = number("gauge_um", random.nextInt(1_430_000, 1_445_001));
         Field seen = number("seen_at", wallMillis);
         return switch (shape) {
-            case RAILWAY, UUID_IDS, ALL_KEEP, LOCATED_DEFECTS, APPEND_ONLY -> List.of(wear, gauge, seen);
+            case RAILWAY, UUID_IDS, ALL_KEEP, LOCATED_DEFECTS, LOCATED_UUIDS, APPEND_ONLY -> List.of(wear, gauge, seen);
             case NESTED -> List.of(Field.of("reading", nested(random, wallMillis)));
             case FLOATS -> List.of(real("wear_mm", 0, 10, random), real("gauge_mm", 1430, 1445, random), seen);
             case FREE_TEXT -> List.of(wear, gauge, seen, text("remark", words.note(random)));
@@ -107,7 +107,7 @@ final class Bodies {
                 degrees("lon", 6, random),
                 text("crew", padded('C', random.nextInt(5_000), 4)),
                 text("note", words.note(random)));
-        if (shape != RecordShape.LOCATED_DEFECTS) {
+        if (!shape.locatesDefects()) {
             return usual;
         }
         Stream<Field> place =
@@ -116,7 +116,7 @@ final class Bodies {
     }
 
     private String id(char letter, int number) {
-        if (shape != RecordShape.UUID_IDS) {
+        if (shape != RecordShape.UUID_IDS && shape != RecordShape.LOCATED_UUIDS) {
             return padded(letter, number, 10);
         }
         SplittableRandom bits = new SplittableRandom(seed ^ ((long) letter << 32 | number));

@@ -72,10 +72,17 @@ public final class History {
         this.defects = new KeptValues(
                 workload.defects(),
                 List.of("severity", "status"),
-                List.of("asset", "crew", "kind", "lat", "lon", "note"));
+                workload.shape().locatesDefects()
+                        ? List.of("asset", "crew", "kind", "lat", "line", "logged_at", "lon", "note")
+                        : List.of("asset", "crew", "kind", "lat", "lon", "note"));
         this.assets = workload.shape() == RecordShape.ALL_KEEP
                 ? new KeptValues(workload.assets(), List.of("gauge_um", "seen_at", "wear_um"), List.of())
                 : null;
+    }
+
+    /** Has its writes replace the values that an importer gave every defect. Call it before the first write. */
+    public void followPreloadOfDefects(Preload preload) {
+        defects.startWith(preload::tagOf);
     }
 
     public static String writerName(int index) {

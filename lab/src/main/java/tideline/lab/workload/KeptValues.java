@@ -1,8 +1,10 @@
 package tideline.lab.workload;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.lab.workload.Action.Kind;
@@ -31,6 +33,11 @@ final class KeptValues {
         both.addAll(putOnly);
         both.sort(null);
         fieldsByParts = List.of(List.of(), patched, putOnly, List.copyOf(both));
+    }
+
+    /** Gives each record an old put, with this tag. */
+    void startWith(IntFunction<Tag> puts) {
+        Arrays.setAll(records, number -> new Held(puts.apply(number), 0, EVERYTHING, null));
     }
 
     /** What a write says that it replaces: what other writers' values are shown, or for a delete all there is. */

@@ -44,11 +44,14 @@ public final class Preload {
         return () -> IntStream.range(first, first + count).mapToObj(this::put).toList();
     }
 
+    Tag tagOf(int asset) {
+        return new Tag(clock, asset + 1L);
+    }
+
     private Write put(int asset) {
         long millis = startMillis + asset / ASSETS_PER_MILLISECOND;
         long stamp = Stamps.next(0, millis) + asset % ASSETS_PER_MILLISECOND;
         Edit edit = puts.apply(asset, millis);
-        return new Write(
-                new Tag(clock, asset + 1L), stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), List.of());
+        return new Write(tagOf(asset), stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), List.of());
     }
 }

@@ -17,6 +17,12 @@ public enum RecordShape {
     ALL_KEEP,
     /** Every defect has a line and a time of logging, for queries. */
     LOCATED_DEFECTS,
+    /** The same, with random UUIDs for ids. */
+    LOCATED_UUIDS,
     /** Each reading is a new record, named after its asset and its time, so little is ever overwritten. */
-    APPEND_ONLY
+    APPEND_ONLY;
+
+    boolean locatesDefects() {
+        return this == LOCATED_DEFECTS || this == LOCATED_UUIDS;
+    }
 }

@@ -1,6 +1,7 @@
 package tideline.lab.workload;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import tideline.record.Edit;
@@ -77,6 +78,18 @@ public final class Workload {
     /** The id of the asset that is written most. */
     public String hottestAsset() {
         return bodies.assetId(scramble(0, assets));
+    }
+
+    /** The first and last ids of a random stretch that holds about so many defects, or all that there are. */
+    public List<String> stretchOfDefectIds(int count) {
+        int stretches = Math.ceilDiv(defects(), count);
+        List<String> cuts = RandomGenerator.getDefault()
+                .ints(100L * stretches + 1, 0, defects())
+                .mapToObj(bodies::defectId)
+                .sorted()
+                .toList();
+        int first = 100 * RandomGenerator.getDefault().nextInt(stretches);
+        return List.of(cuts.get(first), cuts.get(first + 100));
     }
 
     public String hottestDefect() {

@@ -1,33 +1,250 @@
 package tideline.query.index;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tideline.record.Merged;
-import tideline.record.block.Batch;
+import tideline.clock.ClockMap;
+import tideline.clock.Coverage;
+import tideline.clock.Horizon;
+import tideline.clock.Lineage;
+import tideline.query.segment.Levels;
+import tideline.query.segment.LevelsEdit;
+import tideline.query.segment.RowFinder;
+import tideline.query.segment.SegmentFolder;
+import tideline.record.merge.LargeRecord;
+import tideline.store.View;
+import tideline.store.run.Cursor;
+import tideline.store.run.KeyRange;
+import tideline.store.run.MergedCursor;
+import tideline.store.run.Run;
 
-/** What one index lists, and which writes can change that. */
-sealed interface Index permits FieldIndex, ConflictIndex {
-    /** What a write may do to its record's entries. */
-    enum Effect {
-        NONE,
-        /** Nothing, if the record has entries already. */
-        CREATES,
-        CHANGES
+/**
+ * One index, and the lock under which it moves from one {@link IndexState} to the next. Thread-safe.
+ *
+ * <p>The store's steps wait in a queue, since a large batch costs far less a row. Whoever needs the index takes the lock,
+ * takes a view, and joins the steps up to that view's into the index. The two then show the same instant, and the lock
+ * is not needed to read them.
+ */
+final class Index {
+    private final Indexer indexer;
+    private final SegmentFolder folder;
+    private final IndexSpace space;
+    private final Lineage lineage;
+    private final Lock lock;
+    private final ChangeQueue changes;
+    private volatile IndexState state;
+
+    /** After a restart, the writes between the checkpoint and the queue's first step. */
+    private @Nullable LogReplay missed;
+
+    /** From when a snapshot begins until its install has left the queue. */
+    private volatile @Nullable StagedIndex staged;
+
+    private boolean isDiscarded;
+
+    Index(Indexer indexer, SegmentFolder folder, IndexSpace space, Lineage lineage, Lock lock) {
+        this.indexer = indexer;
+        this.folder = folder;
+        this.space = space;
+        this.lineage = lineage;
+        this.lock = lock;
+        this.changes = new ChangeQueue(indexer);
+        this.state = new IndexState(folder.hold(Levels.EMPTY), List.of(indexer.keys()), ClockMap.EMPTY);
     }
 
-    /** Names its entries on disk. */
-    long id();
+    Indexer indexer() {
+        return indexer;
+    }
 
-    /** Null for all of them. */
+    SegmentFolder folder() {
+        return folder;
+    }
+
+    ChangeQueue changes() {
+        return changes;
+    }
+
+    /** For a glance. To read its segments, {@link #hold} it. */
+    IndexState state() {
+        return state;
+    }
+
     @Nullable
-    String collection();
+    StagedIndex staged() {
+        return staged;
+    }
 
-    /** For a write to a collection that it {@link #covers}. It is shown each write at least once. */
-    Effect effectOf(Batch batch, int row);
+    /** Starts from a checkpoint, before the store has taken any step. */
+    void resume(IndexState saved, LogReplay since) {
+        locked(() -> {
+            moveTo(saved.levels(), saved.unbuilt(), saved.map());
+            missed = since;
+        });
+    }
 
-    List<IndexEntry> entriesOf(Merged record);
+    /** The caller closes it. */
+    IndexState hold() {
+        lock.lock();
+        try {
+            return new IndexState(folder.hold(state.levels()), state.unbuilt(), state.map());
+        } finally {
+            lock.unlock();
+        }
+    }
 
-    default boolean covers(String collection) {
-        return collection() == null || collection.equals(collection());
+    /** Brings the index level with a view. The caller closes the result. */
+    IndexedView read(Supplier<? extends View> views) {
+        lock.lock();
+        try {
+            // Under the lock, or another reader could take the index past this view.
+            View view = views.get();
+            try {
+                catchUpWith(view);
+            } catch (RuntimeException e) {
+                view.close();
+                throw e;
+            }
+            return new IndexedView(view, hold());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Applies an edit that leaves every record's row meaning what it did, as a merge's does. */
+    void rewrite(LevelsEdit edit) {
+        locked(() -> moveTo(state.levels().with(edit), state.unbuilt(), state.map()));
+    }
+
+    /** Lends a view with which the index is level, and lets it take no step meanwhile. */
+    <V extends View> void whileLevel(Supplier<V> views, Consumer<V> work) {
+        locked(() -> {
+            try (V view = views.get()) {
+                catchUpWith(view);
+                work.accept(view);
+            }
+        });
+    }
+
+    /** Only within {@link #whileLevel}, for an edit that was made from its view. */
+    void noteBuilt(LevelsEdit edit, List<KeyRange> stillUnbuilt) {
+        moveTo(state.levels().with(edit), stillUnbuilt, state.map());
+    }
+
+    /** From here on the index takes a snapshot's rows as they are staged, if it can. */
+    void beginStaging(Supplier<View> views, long builderBytes) {
+        whileLevel(views, _ -> {
+            endStaging();
+            if (state.isBuilt() && indexer.followsSnapshots()) {
+                staged = new StagedIndex(indexer, folder, hold(), lineage, builderBytes);
+            }
+        });
+    }
+
+    /** Lets go of all its rows, to be built again. */
+    void forget() {
+        locked(() -> {
+            endStaging();
+            missed = null;
+            moveTo(Levels.EMPTY, List.of(indexer.keys()), state.map());
+        });
+    }
+
+    /** As {@link #forget}, for good. */
+    void discard() {
+        locked(() -> {
+            isDiscarded = true;
+            forget();
+        });
+    }
+
+    private void catchUpWith(View view) {
+        try {
+            takeStepsThrough(view.step());
+        } catch (RuntimeException e) {
+            // Steps have left the queue that the rows do not reflect.
+            forget();
+            throw e;
+        }
+        state = new IndexState(state.held(), state.unbuilt(), view.applied());
+    }
+
+    private void takeStepsThrough(long step) {
+        if (missed instanceof LogReplay replay) {
+            missed = null;
+            if (!replay.run(changes::sift, space.batchBytes(), this::join)) {
+                forget();
+            }
+        }
+        List<Run> batch = new ArrayList<>();
+        for (ChangeQueue.Change change : changes.takeThrough(step)) {
+            switch (change) {
+                case ChangeQueue.Writes writes -> batch.addAll(writes.runs());
+                case ChangeQueue.Install install -> {
+                    join(batch);
+                    batch.clear();
+                    install(install.staged(), install.map());
+                }
+                case ChangeQueue.Gap _ -> forget();
+            }
+        }
+        join(batch);
+    }
+
+    private void join(List<Run> runs) {
+        if (runs.isEmpty() || state.unbuilt().contains(indexer.keys())) {
+            return;
+        }
+        var known = new Horizon(new Coverage(lineage, state.map()));
+        var oldRows = new RowFinder(state.levels());
+        try (var edit = new LevelsEdit(folder)) {
+            Indexer.RowMaker maker = indexer.rowMaker(edit, space.builderBytes(1));
+            Cursor rows = new MergedCursor(runs.stream().map(Run::cursor).toList(), LargeRecord.THRESHOLD_BYTES);
+            while (rows.next()) {
+                maker.addChange(rows, oldRows, known);
+                if (staged instanceof StagedIndex snapshot) {
+                    snapshot.noteWritten(rows);
+                }
+            }
+            maker.finish();
+            moveTo(state.levels().with(edit), state.unbuilt(), state.map());
+        }
+    }
+
+    private void install(StagedIndex snapshot, ClockMap map) {
+        try (IndexState installed = snapshot.install(map)) {
+            if (installed == null) {
+                forget();
+            } else {
+                moveTo(installed.levels(), installed.unbuilt(), map);
+            }
+        }
+        endStaging();
+    }
+
+    private void endStaging() {
+        if (staged instanceof StagedIndex snapshot) {
+            snapshot.close();
+            staged = null;
+        }
+    }
+
+    private void moveTo(Levels levels, List<KeyRange> unbuilt, ClockMap map) {
+        IndexState before = state;
+        state = isDiscarded
+                ? new IndexState(folder.hold(Levels.EMPTY), List.of(indexer.keys()), map)
+                : new IndexState(folder.hold(levels), unbuilt, map);
+        before.close();
+    }
+
+    private void locked(Runnable work) {
+        lock.lock();
+        try {
+            work.run();
+        } finally {
+            lock.unlock();
+        }
     }
 }

@@ -20,6 +20,7 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
+import tideline.record.merge.FieldSubset;
 import tideline.record.merge.RecordState;
 import tideline.store.RecordCursor;
 import tideline.store.View;
@@ -33,7 +34,7 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
     public static final int MAX_COUNT = 16;
 
     private static final String FIELDS = "fields";
-    private static final int MAX_FIELDS = 8;
+    private static final int MAX_FIELDS = FieldSubset.MAX_PLACES;
     private static final int MAX_JSON_BYTES = 16 << 10;
 
     public static Key keyOf(String collection, String name) {
@@ -100,11 +101,18 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
         return keyOf(collection, name);
     }
 
-    /** Names its entries on disk. A change of fields makes it another index. */
-    long id() {
+    /** Its fields other than the id, which ends every entry anyway. */
+    List<FieldPath> columns() {
+        return fields.stream().filter(path -> !path.isId()).toList();
+    }
+
+    /** A change of fields makes it another index. */
+    String folderName() {
         ByteWriter out = new ByteWriter().string(collection).string(name);
         fields.forEach(path -> out.list(path.names(), (part, _) -> Collation.writeString(part, out)));
-        return UUID.nameUUIDFromBytes(out.toBytes()).getMostSignificantBits();
+        return "%s.%s.%016x"
+                .formatted(
+                        collection, name, UUID.nameUUIDFromBytes(out.toBytes()).getMostSignificantBits());
     }
 
     private static List<FieldPath> paths(InputNode list) {

@@ -3,66 +3,55 @@ package tideline.query.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import tideline.clock.ByteWriter;
-import tideline.query.Document;
-import tideline.query.FieldPath;
+import tideline.query.Collation;
 import tideline.query.Value;
+import tideline.query.segment.SegmentBuilder;
 
 /**
- * One of a record's places in an index. Entries sort by their values and then by id.
+ * Where a record is listed in an index. A place is the keys of the columns' values, one after another.
  *
- * <p>Nearly every record has one entry, with one short scalar for each field. A field that is anything else (an array,
- * an object, a long string) is <em>irregular</em>, because no one place in the order would serve every condition. Its
- * record gets an entry for each scalar that the field could be equal to, and is also listed under {@link #IRREGULAR}
- * after each run of fields that comes before. So a query that fixes the first fields finds there, and reads, all the
- * records whose later fields the order says nothing about.
+ * <p>Nearly every record has one entry, with one short scalar for each column. One that lacks the first column has none.
  *
- * @param values a {@link Value#key} for each field, or for the first few and then a marker
- * @param regularFrom the field from which on all of the record's are regular
+ * <p>A value that is anything else (an array, an object, a long string) is <em>irregular</em>, because no one place in the
+ * order would serve every condition. Its record gets an entry for each scalar that the value could be equal to, and is
+ * also listed under {@link #IRREGULAR} after each run of columns that comes before. So a query that fixes the first
+ * columns finds there, and reads, all the records whose later columns the order says nothing about. Each such entry's
+ * note is the column from which on all of the record's are regular.
+ *
+ * <p>A record with conflicts in its columns is listed again under {@link #CONFLICTED}, by all the values of as many of
+ * its first columns as make only a few combinations, and then {@link #IRREGULAR}.
  */
-record IndexEntry(List<byte[]> values, int regularFrom, byte[] id) {
+final class IndexEntry {
     /** The markers sort before every value. */
-    static final byte[] IRREGULAR = {1};
+    static final byte IRREGULAR = 1;
 
     /** Lists the records that would need too many entries, which every query reads. */
-    static final byte[] UNLISTED = {2};
+    static final byte UNLISTED = 2;
+
+    /** See {@link RowMark#UNREAD}. */
+    static final byte UNREAD = 3;
+
+    static final byte CONFLICTED = 4;
 
     static final int MAX_VALUE_BYTES = 128;
 
-    private static final int MAX_ENTRIES = 256;
+    /** One array may have more elements, but several may not multiply to more, so an index grows as its records do. */
+    private static final int MAX_COMBINATIONS = 16;
 
-    static List<IndexEntry> of(Document document, List<FieldPath> fields, byte[] id) {
-        List<Set<byte[]>> choices = new ArrayList<>();
-        int regularFrom = 0;
-        long count = 1;
-        for (FieldPath field : fields) {
-            List<Value> values = document.at(field);
-            choices.add(equalScalars(values));
-            count = Math.min(count * Math.max(1, choices.getLast().size()), MAX_ENTRIES + 1);
-            regularFrom = isRegular(values) ? regularFrom : choices.size();
-        }
-        if (count > MAX_ENTRIES) {
-            return List.of(new IndexEntry(List.of(UNLISTED), fields.size(), id));
-        }
+    private static final List<byte[]> ONLY_MISSING = List.of(Value.MISSING.key());
 
-        List<IndexEntry> entries = new ArrayList<>(1);
-        List<List<byte[]>> starts = List.of(List.of());
-        for (int field = 0; field < fields.size(); field++) {
-            List<List<byte[]>> longer = new ArrayList<>(1);
-            for (List<byte[]> start : starts) {
-                if (field < regularFrom) {
-                    entries.add(new IndexEntry(extended(start, IRREGULAR), regularFrom, id));
-                }
-                choices.get(field).forEach(choice -> longer.add(extended(start, choice)));
-            }
-            starts = longer;
+    private IndexEntry() {}
+
+    static void addAll(FieldRow row, SegmentBuilder out) {
+        int[] shown = row.shown();
+        if (shown[0] != FieldRow.NO_VALUE && !row.values().isMissing(shown[0])) {
+            addShown(shown, row.values(), out);
         }
-        for (List<byte[]> values : starts) {
-            entries.add(new IndexEntry(values, regularFrom, id));
+        if (shown[0] != FieldRow.NO_VALUE && row.hasConflicts()) {
+            addConflicted(row, shown.length, out);
         }
-        return entries;
     }
 
     /** A long value's start, made one byte longer than any regular value. Equal values stay equal. */
@@ -76,52 +65,92 @@ record IndexEntry(List<byte[]> values, int regularFrom, byte[] id) {
                 .toBytes();
     }
 
-    /** The values, one after another. */
-    ByteWriter writeValues(ByteWriter out) {
-        values.forEach(out::raw);
-        return out;
-    }
-
-    /** What it takes to split the values again: {@code regularFrom | count | the length of each}. */
-    byte[] layout() {
-        ByteWriter out = new ByteWriter(2 + values.size()).oneByte(regularFrom).oneByte(values.size());
-        values.forEach(value -> out.oneByte(value.length));
-        return out.toBytes();
-    }
-
-    /** @param key has the values from {@code from} on, and then the id */
-    static IndexEntry parse(byte[] key, int from, byte[] layout) {
-        List<byte[]> values = new ArrayList<>(layout[1]);
-        int at = from;
-        for (int i = 0; i < layout[1]; i++) {
-            values.add(Arrays.copyOfRange(key, at, at + (layout[2 + i] & 0xff)));
-            at += values.getLast().length;
-        }
-        return new IndexEntry(values, layout[0], Arrays.copyOfRange(key, at, key.length));
-    }
-
-    private static boolean isRegular(List<Value> values) {
-        return values.size() == 1
-                && values.getFirst() instanceof Value.Scalar(var key)
-                && key.length <= MAX_VALUE_BYTES;
-    }
-
-    private static Set<byte[]> equalScalars(List<Value> values) {
-        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        for (Value value : values) {
-            for (Value each : value instanceof Value.Array(var elements) ? elements : List.of(value)) {
-                if (each instanceof Value.Scalar(var key) && keys.size() <= MAX_ENTRIES) {
-                    keys.add(shortened(key));
-                }
-            }
+    /** The keys in a place that has one for every column. */
+    static List<byte[]> split(byte[] place, int columns) {
+        List<byte[]> keys = new ArrayList<>(columns + 1);
+        for (int from = 0; keys.size() < columns; from += keys.getLast().length) {
+            int end = Collation.endOfScalar(place, from, from + MAX_VALUE_BYTES);
+            keys.add(Arrays.copyOfRange(place, from, end < 0 ? from + MAX_VALUE_BYTES + 1 : end));
         }
         return keys;
     }
 
-    private static List<byte[]> extended(List<byte[]> start, byte[] value) {
-        List<byte[]> longer = new ArrayList<>(start.size() + 1);
-        longer.addAll(start);
-        longer.add(value);
+    /** Sorts after every place that starts with these keys, since nothing that follows a key starts with {@code ff}. */
+    static byte[] endOf(byte[] start) {
+        return new ByteWriter(start.length + 1).raw(start).oneByte(0xff).toBytes();
+    }
+
+    private static void addShown(int[] shown, IndexedValues values, SegmentBuilder out) {
+        int regularFrom = shown.length;
+        while (regularFrom > 0
+                && (shown[regularFrom - 1] == FieldRow.NO_VALUE || values.isRegular(shown[regularFrom - 1]))) {
+            regularFrom--;
+        }
+        if (regularFrom > 0) {
+            addIrregular(shown, values, regularFrom, out);
+            return;
+        }
+        ByteWriter place = out.startEntry(0);
+        for (int value : shown) {
+            if (value == FieldRow.NO_VALUE) {
+                place.oneByte(Collation.MISSING);
+            } else {
+                place.raw(values.bytes().buffer(), values.from(value), values.to(value) - values.from(value));
+            }
+        }
+    }
+
+    private static void addIrregular(int[] shown, IndexedValues values, int regularFrom, SegmentBuilder out) {
+        List<List<byte[]>> choices = new ArrayList<>();
+        int combinations = 1;
+        int mostChoices = MAX_COMBINATIONS;
+        for (int value : shown) {
+            List<byte[]> scalars = value == FieldRow.NO_VALUE ? ONLY_MISSING : values.scalarsOf(value);
+            if (scalars != null) {
+                choices.add(scalars);
+                combinations *= Math.max(1, scalars.size());
+                mostChoices = Math.max(mostChoices, scalars.size());
+            }
+            if (scalars == null || combinations > mostChoices) {
+                out.startEntry(0).oneByte(UNLISTED);
+                return;
+            }
+        }
+        List<byte[]> starts = List.of(new byte[0]);
+        for (int column = 0; column < shown.length; column++) {
+            if (column < regularFrom) {
+                starts.forEach(start -> out.startEntry(regularFrom).raw(start).oneByte(IRREGULAR));
+            }
+            starts = extended(starts, choices.get(column));
+        }
+        starts.forEach(place -> out.startEntry(regularFrom).raw(place));
+    }
+
+    private static void addConflicted(FieldRow row, int columns, SegmentBuilder out) {
+        List<byte[]> starts = List.of(new byte[] {CONFLICTED});
+        for (int column = 0; column < columns; column++) {
+            int[] all = row.valuesIn(column);
+            if (all.length * starts.size() > MAX_COMBINATIONS
+                    || !Arrays.stream(all).allMatch(row.values()::isRegular)) {
+                break;
+            }
+            var distinct = new TreeSet<byte[]>(Collation::compare);
+            Arrays.stream(all).mapToObj(row.values()::toBytes).forEach(distinct::add);
+            starts = extended(starts, distinct.isEmpty() ? ONLY_MISSING : List.copyOf(distinct));
+        }
+        starts.forEach(start -> out.startEntry(0).raw(start).oneByte(IRREGULAR));
+    }
+
+    private static List<byte[]> extended(List<byte[]> starts, List<byte[]> choices) {
+        List<byte[]> longer = new ArrayList<>(starts.size() * choices.size());
+        for (byte[] start : starts) {
+            for (byte[] choice : choices) {
+                longer.add(new ByteWriter(start.length + choice.length)
+                        .raw(start)
+                        .raw(choice)
+                        .buffer());
+            }
+        }
         return longer;
     }
 }

@@ -2,185 +2,216 @@ package tideline.query.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tideline.clock.ByteWriter;
+import org.jspecify.annotations.Nullable;
 import tideline.query.Candidates;
+import tideline.query.Collation;
+import tideline.query.CollectionScan;
+import tideline.query.Document;
 import tideline.query.FieldPath;
 import tideline.query.Query;
 import tideline.query.Selector;
 import tideline.query.Sort;
 import tideline.query.SortKey;
 import tideline.query.TopKeys;
-import tideline.query.Value;
-import tideline.query.index.IndexPlan.Range;
+import tideline.query.ViewSource;
+import tideline.query.index.SegmentEntries.Span;
+import tideline.query.segment.BlockTableReader;
+import tideline.query.segment.IndexSegment;
+import tideline.query.segment.Levels;
+import tideline.query.segment.LiveSegment;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.store.View;
 
-/** Finds a query's matches through an index that shows the same instant as the view. */
+/**
+ * Finds a query's matches through an index that shows the same instant as the view. It first visits the records whose
+ * places say too little, and then walks the rest in order.
+ */
 final class IndexScan implements Candidates {
     private final Query query;
     private final IndexPlan plan;
-    private final IndexCursor cursor;
+    private final List<LiveSegment> segments;
     private final View view;
-    private final Runnable eachEntry;
-    private final List<FieldPath> fields;
+    private final ViewSource views;
+    private final List<FieldPath> columns;
 
-    /** Where in an entry each field of the sort is, or -1. */
-    private final int[] sortPlaces;
+    /** The sort's first fields, as far as the index has them. */
+    private final Sort knownSort;
 
-    /** From this field on, the walk relies on an entry's values being its record's only ones. */
-    private final int trustedFrom;
-
-    /** The conditions that an entry can settle without its record, and whether they are all there are. */
-    private final Selector onEntries;
+    /** The conditions that the index can settle without the record, and whether they are all there are. */
+    private final Selector onIndex;
 
     private final boolean settlesAll;
 
-    /** @param eachEntry lets a long walk pause or end, though it may read no record */
-    IndexScan(Query query, IndexPlan plan, IndexCursor cursor, View view, Runnable eachEntry) {
+    /** The rows that were visited before the walk. */
+    private final Map<IndexSegment, BitSet> visited = new HashMap<>();
+
+    IndexScan(Query query, IndexPlan plan, Levels levels, View view, ViewSource views) {
         this.query = query;
         this.plan = plan;
-        this.cursor = cursor;
+        this.segments = levels.segments().toList();
         this.view = view;
-        this.eachEntry = eachEntry;
-        fields = plan.index().definition().fields();
-        sortPlaces = query.sort().fields().stream()
-                .map(Sort.By::path)
-                .mapToInt(fields::indexOf)
-                .toArray();
-        trustedFrom = Arrays.stream(sortPlaces)
-                .filter(place -> place >= 0)
-                .reduce(plan.equal().size(), Math::min);
-        onEntries = new Selector.And(query.selector()
-                .conjuncts()
-                .filter(condition -> condition.paths().allMatch(fields::contains))
+        this.views = views;
+        columns = plan.index().columns();
+        Predicate<FieldPath> isKnown = path -> path.isId() || columns.contains(path);
+        knownSort = new Sort(query.sort().fields().stream()
+                .takeWhile(by -> isKnown.test(by.path()))
                 .toList());
-        settlesAll = query.selector().paths().allMatch(fields::contains);
+        onIndex = new Selector.And(query.selector()
+                .conjuncts()
+                .filter(condition -> condition.paths().allMatch(isKnown))
+                .toList());
+        settlesAll = query.selector().paths().allMatch(isKnown);
     }
 
     @Override
     public void visitAll(Visitor visitor) {
-        visitIrregular(visitor);
-        walk(ranges(), entry -> {
-            visit(entry, new SortKey(List.of(), entry.id()), true, visitor);
-            return true;
+        Consumer<Found> visit = found -> {
+            if (settlesAll && found.isRegular()) {
+                visitor.accept(SortKey.UNKNOWN);
+            } else {
+                read(found.entry(), visitor);
+            }
+        };
+        visitListed(visit, visitor);
+        forEach(plan.spans(query, null), entry -> {
+            if (isTrusted(entry) && matchOf(entry) instanceof Found found) {
+                visit.accept(found);
+            }
         });
     }
 
     @Override
     public void visitBest(TopKeys top, Visitor visitor) {
-        visitIrregular(visitor);
-        walk(top.after() instanceof SortKey after ? rangesAfter(after) : ranges(), entry -> {
-            SortKey known = knownKey(entry);
-            boolean isWhole = known.values().size() == sortPlaces.length;
-            if (top.cutoff() instanceof SortKey cutoff && isPast(known, cutoff)) {
-                return false;
+        visitListed(found -> offer(found, top, visitor), visitor);
+        Comparator<SegmentEntries> byPlace = SegmentEntries::comparePlaces;
+        Comparator<SegmentEntries> order = plan.order().descending() ? byPlace.reversed() : byPlace;
+        var heads =
+                new PriorityQueue<>(plan.order().isExact() ? order.thenComparing(SegmentEntries::compareIds) : order);
+        List<Span> spans = plan.spans(query, top.after());
+        for (LiveSegment live : segments) {
+            views.checkpoint();
+            requeue(new SegmentEntries(live, spans, plan.order().descending()), heads);
+        }
+        for (SegmentEntries entry = heads.poll(); entry != null; entry = heads.poll()) {
+            views.checkpoint();
+            if (isTrusted(entry)) {
+                if (top.cutoff() instanceof SortKey cutoff && isPast(entry, cutoff)) {
+                    return;
+                }
+                if (matchOf(entry) instanceof Found found) {
+                    offer(found, top, visitor);
+                }
             }
-            if (!isWhole || top.wants(known)) {
-                visit(entry, known, isWhole, visitor);
-            }
-            return true;
-        });
+            requeue(entry, heads);
+        }
+        // Records that lack the first column come last, and only the store knows them all. Offering a key twice is
+        // harmless.
+        if (!plan.listsEveryMatch()
+                && !(top.cutoff() instanceof SortKey cutoff && cutoff.values().getFirst()[0] != Collation.MISSING)) {
+            new CollectionScan(query, view).visitBest(top, visitor);
+        }
     }
 
-    private void visit(IndexEntry entry, SortKey known, boolean isKeyEnough, Visitor visitor) {
+    /** @param isRegular whether {@link #onIndex} is known to hold. If not, only the sort's values are to be trusted */
+    private record Found(SegmentEntries entry, Document document, boolean isRegular) {}
+
+    private void visitListed(Consumer<Found> visit, Visitor visitor) {
+        if (query.anyConflict()) {
+            FieldRow row = new FieldIndexer(plan.index()).newRow();
+            forEachOnce(plan.conflictedSpans(), entry -> {
+                row.clear();
+                row.read(entry.row());
+                Document document = IndexedDocument.ofRow(columns, () -> idOf(entry), row);
+                if (document == null) {
+                    read(entry, visitor);
+                } else if (onIndex.matches(document)) {
+                    visit.accept(new Found(entry, document, true));
+                }
+            });
+        }
+        forEachOnce(plan.unorderedSpans(), entry -> read(entry, visitor));
+    }
+
+    /** False for an entry whose place means nothing to this query, or whose record has been visited. */
+    private boolean isTrusted(SegmentEntries entry) {
+        return entry.regularFrom() <= plan.trustedFrom()
+                && !(visited.get(entry.segment()) instanceof BitSet rows && rows.get(entry.rowNumber()));
+    }
+
+    /** Null if the entry shows that its record does not match. */
+    private @Nullable Found matchOf(SegmentEntries entry) {
+        Document document = documentOf(entry);
         boolean isRegular = entry.regularFrom() == 0;
-        if (isRegular
-                && !onEntries.matches(
-                        path -> List.of(new Value.Scalar(entry.values().get(fields.indexOf(path)))))) {
+        return !isRegular || onIndex.matches(document) ? new Found(entry, document, isRegular) : null;
+    }
+
+    private void offer(Found found, TopKeys top, Visitor visitor) {
+        SortKey known = knownSort.keyOf(found.document(), idOf(found.entry()));
+        boolean isWhole = known.values().size() == query.sort().fields().size();
+        if (isWhole && !top.wants(known)) {
             return;
         }
-        if (isRegular && settlesAll && isKeyEnough) {
+        if (isWhole && settlesAll && found.isRegular()) {
             visitor.accept(known);
         } else {
-            read(entry, visitor);
+            read(found.entry(), visitor);
         }
     }
 
-    private void read(IndexEntry entry, Visitor visitor) {
-        if (view.get(new Key(query.collection(), new String(entry.id(), UTF_8))) instanceof Merged record) {
+    /** Whether neither this entry nor any later one can come before the cutoff. */
+    private boolean isPast(SegmentEntries entry, SortKey cutoff) {
+        List<byte[]> values = knownSort.valuesOf(documentOf(entry));
+        int order = query.sort().compareFirst(plan.order().sortFields(), values, cutoff.values());
+        return order > 0 || (order == 0 && plan.order().isExact() && Collation.compare(idOf(entry), cutoff.id()) >= 0);
+    }
+
+    private void read(SegmentEntries entry, Visitor visitor) {
+        if (view.get(new Key(query.collection(), new String(idOf(entry), UTF_8))) instanceof Merged record) {
             visitor.check(record);
         }
     }
 
-    /** The records that the walk passes over, since their places in it mean nothing. */
-    private void visitIrregular(Visitor visitor) {
-        byte[] unlisted = start(0).raw(IndexEntry.UNLISTED).toBytes();
-        byte[] irregular = start(trustedFrom).raw(IndexEntry.IRREGULAR).toBytes();
-        for (byte[] list : trustedFrom < fields.size() ? List.of(unlisted, irregular) : List.of(unlisted)) {
-            cursor.ascend(list, IndexFiles.endOf(list), (key, layout) -> {
-                read(IndexEntry.parse(key, IndexFiles.PREFIX_BYTES, layout), visitor);
-                return true;
-            });
-        }
+    private void forEachOnce(List<Span> spans, Consumer<SegmentEntries> visit) {
+        forEach(spans, entry -> {
+            BitSet rows = visited.computeIfAbsent(entry.segment(), _ -> new BitSet());
+            if (!rows.get(entry.rowNumber())) {
+                rows.set(entry.rowNumber());
+                visit.accept(entry);
+            }
+        });
     }
 
-    private void walk(List<Range> ranges, Predicate<IndexEntry> goOn) {
-        BiPredicate<byte[], byte[]> visitor = (key, layout) -> {
-            eachEntry.run();
-            IndexEntry entry = IndexEntry.parse(key, IndexFiles.PREFIX_BYTES, layout);
-            return entry.regularFrom() > trustedFrom || goOn.test(entry);
-        };
-        boolean descending = plan.order().descending();
-        for (Range range : descending ? ranges.reversed() : ranges) {
-            byte[] from = start(plan.equal().size()).raw(range.from()).toBytes();
-            byte[] until = start(plan.equal().size()).raw(range.until()).toBytes();
-            if (!(descending ? cursor.descend(from, until, visitor) : cursor.ascend(from, until, visitor))) {
-                return;
+    private void forEach(List<Span> spans, Consumer<SegmentEntries> visit) {
+        for (LiveSegment live : segments) {
+            views.checkpoint();
+            for (var entries = new SegmentEntries(live, spans, false); entries.next(); views.checkpoint()) {
+                visit.accept(entries);
             }
         }
     }
 
-    private List<Range> ranges() {
-        return plan.ranges() instanceof List<Range> given ? given : List.of(everything());
+    private Document documentOf(SegmentEntries entry) {
+        return IndexedDocument.ofEntry(columns, () -> idOf(entry), entry.values(columns.size()));
     }
 
-    /** Leaves out the entries that come before a bookmark. */
-    private List<Range> rangesAfter(SortKey after) {
-        ByteWriter place = new ByteWriter();
-        for (int i = 0; i < plan.order().sortFields(); i++) {
-            if (sortPlaces[i] >= plan.equal().size()) {
-                place.raw(after.values().get(i));
-            } else if (!Arrays.equals(after.values().get(i), plan.equal().get(sortPlaces[i]))) {
-                return ranges();
-            }
+    private byte[] idOf(SegmentEntries entry) {
+        BlockTableReader row = entry.row();
+        return Arrays.copyOfRange(row.key(), query.collection().length() + 1, row.keySize());
+    }
+
+    private static void requeue(SegmentEntries entries, PriorityQueue<SegmentEntries> heads) {
+        if (entries.next()) {
+            heads.add(entries);
         }
-        Range rest = plan.order().descending()
-                ? new Range(everything().from(), IndexFiles.endOf(place.toBytes()))
-                : new Range(
-                        (plan.order().isExact() ? place.raw(after.id()) : place).toBytes(),
-                        everything().until());
-        return IndexPlan.within(ranges(), rest);
-    }
-
-    /** As much of the start of a record's sort key as its entry has. */
-    private SortKey knownKey(IndexEntry entry) {
-        List<byte[]> values = new ArrayList<>(sortPlaces.length);
-        while (values.size() < sortPlaces.length && sortPlaces[values.size()] >= 0) {
-            values.add(entry.values().get(sortPlaces[values.size()]));
-        }
-        return new SortKey(values, entry.id());
-    }
-
-    /** Whether neither this entry nor any later one can come before the cutoff. */
-    private boolean isPast(SortKey known, SortKey cutoff) {
-        return plan.order().isExact()
-                ? query.sort().compare(known, cutoff) >= 0
-                : query.sort().compareFirst(plan.order().sortFields(), known.values(), cutoff.values()) > 0;
-    }
-
-    private ByteWriter start(int fixedFields) {
-        ByteWriter out = IndexFiles.prefix(IndexFiles.ENTRIES, plan.index().id());
-        plan.equal().subList(0, fixedFields).forEach(out::raw);
-        return out;
-    }
-
-    private static Range everything() {
-        return new Range(new byte[0], IndexFiles.endOf(new byte[0]));
     }
 }

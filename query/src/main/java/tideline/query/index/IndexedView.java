@@ -2,12 +2,11 @@ package tideline.query.index;
 
 import tideline.store.View;
 
-/** The store and the indexes at one instant. */
-record IndexedView(View view, IndexCursor cursor, Runnable release) implements AutoCloseable {
+/** The store and an index at one instant. */
+record IndexedView(View view, IndexState index) implements AutoCloseable {
     @Override
     public void close() {
-        cursor.close();
-        release.run();
+        index.close();
         view.close();
     }
 }

@@ -1,243 +1,209 @@
 package tideline.query.index;
 
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import tideline.budget.DiskBudget;
 import tideline.clock.Lineage;
 import tideline.log.Log;
-import tideline.query.index.Checkpoint.Build;
-import tideline.store.Store;
+import tideline.store.RocksStore;
+import tideline.store.StoreListener;
 import tideline.store.View;
+import tideline.store.work.BackgroundTask;
+import tideline.store.work.StoreHost;
+import tideline.store.work.Workers;
 
-/**
- * A replica's indexes: which there are, their files, and the lock under which they move.
- *
- * <p>An index trails the store, by milliseconds as a rule. A read that wants one takes the lock, takes its view, and
- * applies the last few changes itself. The index and the view then show the same instant, and nothing need be merged.
- */
-public final class Indexes implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Indexes.class);
-    private static final long LOCK_PATIENCE_MILLIS = 2_000;
-
-    /** A read does not itself catch up on more writes than this. */
-    static final long MAX_LAG_AT_A_READ = 200_000;
+/** A replica's indexes: which there are, and the background task that looks after them. Thread-safe. */
+final class Indexes implements DiskBudget.Holder, AutoCloseable {
+    private static final String CONFLICTS = "conflicts";
 
     /** Keeping the index of conflicts costs a read for each {@code keep} write, so one that nobody uses is dropped. */
     private static final long CONFLICTS_KEPT_NANOS = TimeUnit.DAYS.toNanos(1);
 
-    /** @param recordsRead by the build that is under way, or else by the last */
-    public record Status(IndexDefinition definition, boolean isBuilt, long recordsRead, long lagWrites) {}
+    /** A build takes cores from a catch-up, and the catch-up's writes would undo much of it, so it needs this reason. */
+    private static final long LATELY_WANTED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The files while they are open. They are closed only once no read is using them. */
-    private record Open(IndexFiles files, IndexUpdater updater, AtomicInteger readers) {}
+    private static final int MAX_THREADS = 8;
 
     private final Path folder;
-    private final Store store;
+    private final RocksStore store;
     private final Log log;
     private final Lineage lineage;
-    private final ReentrantLock lock = new ReentrantLock(true);
-    private volatile List<FieldIndex> defined = List.of();
-    private volatile @Nullable Open open;
-    private volatile boolean failed;
-    private volatile long conflictsWantedUntilNanos = System.nanoTime();
+    private final StoreHost host;
+    private final IndexSpace space;
+    private final Workers workers;
+    private final IndexBuilder builder;
+    private final BackgroundTask task;
+    private final IndexFeed feed;
+    private final Lock defining;
+    private final Queue<IndexKeeper> dropped = new ConcurrentLinkedQueue<>();
+    private volatile List<IndexDefinition> definitions = List.of();
 
-    public Indexes(Path folder, Store store, Log log, Lineage lineage) {
+    /** By the name of its folder. */
+    private volatile Map<String, IndexKeeper> keepers = Map.of();
+
+    private volatile boolean areConflictsWanted;
+    private volatile boolean closed;
+
+    /** Nothing may be writing to the store yet. */
+    Indexes(Path folder, RocksStore store, Log log, Lineage lineage, IndexSpace space) {
         this.folder = folder;
         this.store = store;
         this.log = log;
         this.lineage = lineage;
+        this.host = store.host();
+        this.space = space;
+        workers = host.workers("index", Math.min(Workers.CORES, MAX_THREADS));
+        builder = new IndexBuilder(store, workers, space);
+        defining = host.newLock();
+        task = new BackgroundTask(host, "indexes", this::work);
+        feed = new IndexFeed(() -> keepers.values(), space, task::request);
+        areConflictsWanted = Files.exists(folder.resolve(CONFLICTS));
+        refresh();
+        deleteFoldersOtherThan(keepers.keySet());
+        keepers.values().forEach(keeper -> keeper.resume(lineage));
+        task.request();
     }
 
-    public List<Status> status() {
-        return defined.stream()
-                .map(index -> new Status(
-                        index.definition(),
-                        buildOf(index.id()).isDone(),
-                        buildOf(index.id()).keys(),
-                        lagWrites()))
-                .toList();
+    List<IndexDefinition> definitions() {
+        return definitions;
     }
 
-    /** Reads the definitions again, and opens, changes or deletes the files to suit. */
-    public void refresh() {
-        locked(view -> {
-            defined =
-                    IndexDefinition.readAll(view).stream().map(FieldIndex::new).toList();
-            if (failed) {
-                return discardIfUnused();
+    /** Null if it is no longer defined, or needs no files. */
+    @Nullable
+    IndexKeeper keeperOf(IndexDefinition definition) {
+        return keepers.get(definition.folderName());
+    }
+
+    /** Starts the index of conflicts if need be. */
+    IndexKeeper conflicts() {
+        while (true) {
+            if (keepers.get(CONFLICTS) instanceof IndexKeeper keeper) {
+                keeper.noteWanted();
+                return keeper;
             }
-            if (open == null && (isAnyWanted() || Files.exists(folder))) {
-                open = openFiles(view);
-            }
-            if (open instanceof Open now) {
-                now.updater().keepOnly(defined, areConflictsWanted(), view);
-            }
-            return isAnyWanted() || discardIfUnused();
-        });
-    }
-
-    @Override
-    public void close() {
-        locked(_ -> {
-            if (open instanceof Open now) {
-                open = null;
-                try (IndexFiles _ = now.files()) {
-                    now.updater().save();
-                }
-            }
-            return true;
-        });
-    }
-
-    List<FieldIndex> defined() {
-        return defined;
-    }
-
-    Build buildOf(long index) {
-        return usable() instanceof Open now ? now.updater().buildOf(index) : Build.START;
-    }
-
-    long lagWrites() {
-        return usable() instanceof Open now ? now.updater().lagWrites() : 0;
-    }
-
-    boolean isOpen() {
-        return usable() != null;
-    }
-
-    boolean hasRoom() {
-        return IndexFiles.hasRoom(folder);
-    }
-
-    void wantConflicts() {
-        conflictsWantedUntilNanos = System.nanoTime() + CONFLICTS_KEPT_NANOS;
-        if (!(usable() instanceof Open now && now.updater().has(ConflictIndex.ID))) {
+            areConflictsWanted = true;
             refresh();
         }
     }
 
-    /** Follows the store or builds, for some tens of milliseconds. Returns whether there is more to do at once. */
-    boolean step() {
-        return locked(view -> {
-            if (!(usable() instanceof Open(var _, IndexUpdater updater, var _))) {
-                return false;
-            }
-            boolean isLevel = updater.follow(view);
-            if (isLevel && updater.isBuilding()) {
-                updater.build(view);
-            }
-            updater.saveIfDue();
-            return !isLevel || updater.isBuilding();
-        });
+    void wake() {
+        task.request();
     }
 
-    /** A view and the indexes at the same instant, or null if this one is not built or is far behind. */
-    @Nullable
-    IndexedView read(long index, Supplier<View> views) {
-        if (!buildOf(index).isDone() || lagWrites() > MAX_LAG_AT_A_READ || !tryLock()) {
-            return null;
+    void refreshIfChanged() {
+        if (feed.takeDefinitionsChanged()) {
+            refresh();
         }
-        View view = null;
+    }
+
+    /** Reads the definitions again, and starts and drops indexes to suit. */
+    void refresh() {
+        defining.lock();
         try {
-            if (!(usable() instanceof Open now) || !hasRoom()) {
-                return null;
+            try (View view = store.view()) {
+                definitions = IndexDefinition.readAll(view);
             }
-            view = views.get();
-            while (!now.updater().follow(view)) {
-                // Each step is bounded in memory, and the view stands still.
+            Map<String, Indexer> wanted = new LinkedHashMap<>();
+            definitions.stream()
+                    .filter(definition -> !definition.columns().isEmpty())
+                    .forEach(definition -> wanted.put(definition.folderName(), new FieldIndexer(definition)));
+            if (areConflictsWanted) {
+                wanted.put(CONFLICTS, new ConflictIndexer());
             }
-            if (!buildOf(index).isDone()) {
-                return null;
-            }
-            now.readers().incrementAndGet();
-            var indexed = new IndexedView(view, now.files().cursor(), now.readers()::decrementAndGet);
-            view = null;
-            return indexed;
-        } catch (IndexFailure failure) {
-            fail(failure);
-            return null;
+            keepOnly(wanted);
         } finally {
-            if (view != null) {
-                view.close();
-            }
-            lock.unlock();
+            defining.unlock();
         }
     }
 
-    void fail(IndexFailure failure) {
-        LOG.warn("the indexes will be built again: {}", failure.getMessage());
-        failed = true;
+    @Override
+    public boolean giveWay() {
+        boolean anyHeld = space.diskBytes() > 0;
+        keepers.values().forEach(IndexKeeper::giveWay);
+        return anyHeld;
     }
 
-    private boolean locked(Predicate<View> work) {
-        lock.lock();
+    /** No query may be under way. */
+    @Override
+    public void close() {
+        closed = true;
+        task.close();
+        workers.close();
+        dropped.forEach(IndexKeeper::discard);
+        keepers.values().forEach(IndexKeeper::close);
+        store.listen(StoreListener.NONE);
+    }
+
+    private void keepOnly(Map<String, Indexer> wanted) {
+        Map<String, IndexKeeper> before = keepers;
+        Map<String, IndexKeeper> after = new LinkedHashMap<>();
+        wanted.forEach((name, indexer) ->
+                after.put(name, before.get(name) instanceof IndexKeeper kept ? kept : newKeeper(name, indexer)));
+        keepers = after;
+        // This waits for any step that has missed the new indexes, so their first views will show it.
+        store.listen(feed);
         try (View view = store.view()) {
-            return work.test(view);
-        } catch (IndexFailure failure) {
-            fail(failure);
-            return false;
-        } finally {
-            lock.unlock();
+            after.values().stream()
+                    .filter(keeper -> !before.containsValue(keeper))
+                    .forEach(keeper -> keeper.index().changes().noteUnseenWrites(view.highestStamp()));
         }
+        before.values().stream().filter(keeper -> !after.containsValue(keeper)).forEach(dropped::add);
     }
 
-    /** One step can be long, if it meets a huge record. */
-    private boolean tryLock() {
-        try {
-            return lock.tryLock(LOCK_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
+    private IndexKeeper newKeeper(String name, Indexer indexer) {
+        var segments = space.open(folder.resolve(name), host.random().nextLong());
+        return new IndexKeeper(new Index(indexer, segments, space, lineage, host.newLock()), space, store, log, host);
     }
 
-    private @Nullable Open usable() {
-        return failed ? null : open;
-    }
-
-    private boolean areConflictsWanted() {
-        return conflictsWantedUntilNanos - System.nanoTime() > 0;
-    }
-
-    private boolean isAnyWanted() {
-        return !defined.isEmpty() || areConflictsWanted();
-    }
-
-    private @Nullable Open openFiles(View view) {
-        if (!hasRoom()) {
-            return null;
-        }
-        var files = new IndexFiles(folder);
-        try {
-            var updater = new IndexUpdater(files, log, lineage, view);
-            if (updater.has(ConflictIndex.ID)) {
-                conflictsWantedUntilNanos = System.nanoTime() + CONFLICTS_KEPT_NANOS;
+    private void work() {
+        for (boolean hasMore = true; hasMore && !closed; ) {
+            boolean areConflictsUnused = keepers.get(CONFLICTS) instanceof IndexKeeper conflicts
+                    && conflicts.unwantedNanos() > CONFLICTS_KEPT_NANOS;
+            areConflictsWanted &= !areConflictsUnused;
+            if (areConflictsUnused) {
+                refresh();
             }
-            return new Open(files, updater, new AtomicInteger());
-        } catch (RuntimeException e) {
-            files.close();
-            throw new IndexFailure(e);
+            refreshIfChanged();
+            for (IndexKeeper keeper = dropped.poll(); keeper != null; keeper = dropped.poll()) {
+                keeper.discard();
+            }
+            List<IndexKeeper> all = List.copyOf(keepers.values());
+            boolean isAnyBusy = workers.map(all, IndexKeeper::step).contains(true);
+            hasMore = buildSliceOfOne(all) || isAnyBusy;
         }
     }
 
-    private boolean discardIfUnused() {
-        if (open instanceof Open now) {
-            if (now.readers().get() > 0) {
-                return false;
+    private boolean buildSliceOfOne(List<IndexKeeper> all) {
+        Optional<IndexKeeper> next = all.stream()
+                .filter(keeper -> !keeper.index().state().isBuilt() && !keeper.isPaused())
+                .filter(keeper -> !store.isTakingBacklog() || keeper.unwantedNanos() < LATELY_WANTED_NANOS)
+                .min(Comparator.comparingLong(IndexKeeper::unwantedNanos));
+        next.ifPresent(keeper -> keeper.buildSlice(builder));
+        return next.isPresent();
+    }
+
+    /** Those of indexes that were dropped while this replica was off, or that a crash left. */
+    private void deleteFoldersOtherThan(Collection<String> names) {
+        for (File other : Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0])) {
+            if (!names.contains(other.getName())) {
+                Arrays.stream(Objects.requireNonNullElse(other.listFiles(), new File[0]))
+                        .forEach(File::delete);
+                other.delete();
             }
-            open = null;
-            now.files().close();
         }
-        IndexFiles.delete(folder);
-        failed = false;
-        return true;
     }
 }

@@ -2,31 +2,26 @@ package tideline.query.index;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.DiskBudget;
+import tideline.budget.HeapShare;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.query.CollectionScan;
 import tideline.query.Query;
 import tideline.query.Search;
 import tideline.query.ViewSource;
-import tideline.query.index.Checkpoint.Build;
+import tideline.query.segment.IndexFailure;
+import tideline.query.segment.Levels;
 import tideline.record.Key;
-import tideline.store.Store;
+import tideline.store.RocksStore;
 import tideline.store.View;
 
-/** Answers queries, and lists conflicts: by an index if one is ready, and otherwise by a scan. Thread-safe. */
+/** Answers queries, and lists conflicts: by an index if one is built, and otherwise by a scan. Thread-safe. */
 public final class QueryEngine implements AutoCloseable {
-    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long SCAN_NANOS_PER_RECORD = 1_000;
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
-    /** So many writes are caught up on in well under a scheduler's slice. */
-    private static final long SMALL_LAG = 10_000;
-
     /** @param index null for a scan */
     public record Result<T>(T found, @Nullable String index) {}
 
@@ -35,110 +30,134 @@ public final class QueryEngine implements AutoCloseable {
         void write(Result<T> result, View view) throws E;
     }
 
-    private final Indexes indexes;
-    private final IndexWorker worker;
+    /** What a search does if the index that would serve it is being built. */
+    public enum IfBuilding {
+        SCAN,
+        /** It throws {@link IndexBuildingException}, before any output. */
+        REFUSE
+    }
 
-    public QueryEngine(Path folder, Store store, Log log, Lineage lineage, BooleanSupplier isCatchingUp) {
-        this.indexes = new Indexes(folder, store, log, lineage);
-        this.worker = new IndexWorker(indexes, log, isCatchingUp);
+    private final Indexes indexes;
+
+    /** Nothing may be writing to the store yet. */
+    public QueryEngine(Path folder, RocksStore store, Log log, Lineage lineage, DiskBudget disk) {
+        indexes = new Indexes(folder, store, log, lineage, new IndexSpace(HeapShare.INDEXES.bytes(), disk));
+        disk.register(indexes);
     }
 
     /** The indexes that the store defines at this moment. */
-    public List<Indexes.Status> refreshIndexes() {
+    public List<IndexStatus> refreshIndexes() {
         indexes.refresh();
-        worker.wake();
-        return indexes.status();
+        indexes.wake();
+        return indexes.definitions().stream()
+                .map(definition -> IndexStatus.of(definition, indexes.keeperOf(definition)))
+                .toList();
     }
 
-    /** Call it before {@link #search}, holding nothing. */
-    public void awaitIndex(Query query, BooleanSupplier isStillWanted) {
-        plans(query).stream().findFirst().ifPresent(plan -> await(plan.index().id(), isStillWanted));
+    /** Wait for these before {@link #search}, holding nothing. */
+    public WantedIndexes indexesFor(Query query) {
+        indexes.refreshIfChanged();
+        return new WantedIndexes(
+                plans(query).stream()
+                        .map(plan -> indexes.keeperOf(plan.index()))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                indexes::wake);
     }
 
     public <T, E extends Exception> void search(
-            Query query, Function<Search, T> searching, ViewSource views, Output<T, E> output) throws E {
+            Query query, Function<Search, T> searching, IfBuilding ifBuilding, ViewSource views, Output<T, E> output)
+            throws E {
+        boolean isBuilding = false;
         for (IndexPlan plan : plans(query)) {
-            try (IndexedView indexed = indexes.read(plan.index().id(), views::open)) {
-                if (indexed != null) {
-                    View view = views.paced(indexed.view());
-                    T found = searching.apply(new Search(
-                            query, view, new IndexScan(query, plan, indexed.cursor(), view, views::checkpoint), views));
-                    indexed.cursor().close();
-                    output.write(new Result<>(found, plan.index().definition().name()), view);
+            if (indexes.keeperOf(plan.index()) instanceof IndexKeeper keeper) {
+                BiFunction<Levels, View, T> find = (levels, view) -> searching.apply(
+                        new Search(query, view, new IndexScan(query, plan, levels, view, views), views));
+                if (tryIndex(keeper, plan.index().name(), find, views, output)) {
                     return;
                 }
-            } catch (IndexFailure failure) {
-                indexes.fail(failure);
+                isBuilding |= !keeper.isPaused();
             }
         }
+        if (isBuilding && ifBuilding == IfBuilding.REFUSE) {
+            throw new IndexBuildingException();
+        }
         try (View view = views.paced(views.open())) {
-            output.write(
-                    new Result<>(
-                            searching.apply(new Search(query, view, new CollectionScan(query, view), views)), null),
-                    view);
+            T found = searching.apply(new Search(query, view, new CollectionScan(query, view), views));
+            output.write(new Result<>(found, indexOfIds(query)), view);
         }
     }
 
-    /** Starts the index of conflicts if need be. Call it before {@link #conflicts}, holding nothing. */
-    public void awaitConflicts(BooleanSupplier isStillWanted) {
-        indexes.wantConflicts();
-        await(ConflictIndex.ID, isStillWanted);
+    /** Starts it if need be. Wait for it before {@link #conflicts}, holding nothing. */
+    public WantedIndexes indexOfConflicts() {
+        return new WantedIndexes(List.of(indexes.conflicts()), indexes::wake);
     }
 
-    /**
-     * Finds the first records that have conflicts.
-     *
-     * @param collection null for all
-     * @param after exclusive; null to start at the first
-     */
-    public <E extends Exception> void conflicts(
-            @Nullable String collection, @Nullable Key after, int limit, ViewSource views, Output<List<Key>, E> output)
+    public <E extends Exception> void conflicts(ConflictSearch search, ViewSource views, Output<List<Key>, E> output)
             throws E {
-        try (IndexedView indexed = indexes.read(ConflictIndex.ID, views::open)) {
-            if (indexed != null) {
-                View view = views.paced(indexed.view());
-                List<Key> found = ConflictIndex.find(indexed.cursor(), view, collection, after, limit);
-                indexed.cursor().close();
-                output.write(new Result<>(found, null), view);
-                return;
+        if (!tryIndex(indexes.conflicts(), null, search::byIndex, views, output)) {
+            try (View view = views.paced(views.open())) {
+                output.write(new Result<>(search.byScan(view), null), view);
             }
-        } catch (IndexFailure failure) {
-            indexes.fail(failure);
-        }
-        try (View view = views.paced(views.open())) {
-            output.write(new Result<>(ConflictIndex.scan(view, collection, after, limit), null), view);
         }
     }
 
     /** No read may be under way. */
     @Override
     public void close() {
-        worker.close();
         indexes.close();
+    }
+
+    /** Returns false, having written nothing, if the index is unbuilt or fails. */
+    private <T, E extends Exception> boolean tryIndex(
+            IndexKeeper keeper,
+            @Nullable String name,
+            BiFunction<Levels, View, T> find,
+            ViewSource views,
+            Output<T, E> output)
+            throws E {
+        if (!keeper.index().state().isBuilt()) {
+            return false;
+        }
+        try (IndexedView now = keeper.index().read(views::open)) {
+            if (!now.index().isBuilt()) {
+                return false;
+            }
+            View view = views.paced(now.view());
+            T found = find.apply(now.index().levels(), view);
+            now.index().close();
+            output.write(new Result<>(found, name), view);
+            return true;
+        } catch (IndexFailure failure) {
+            keeper.fail(failure);
+            return false;
+        } finally {
+            // There is a new level to merge, or an index to build.
+            indexes.wake();
+        }
     }
 
     /** The indexes that could help, best first. */
     private List<IndexPlan> plans(Query query) {
-        return indexes.defined().stream()
-                .filter(index -> index.covers(query.collection()))
-                .map(index -> IndexPlan.of(index, query))
-                .filter(IndexPlan::beatsScanning)
-                .sorted(IndexPlan.BY_MERIT.reversed())
-                .toList();
+        return CollectionScan.isListOfIds(query)
+                ? List.of()
+                : indexes.definitions().stream()
+                        .filter(index -> index.collection().equals(query.collection())
+                                && !index.columns().isEmpty())
+                        .map(index -> IndexPlan.of(index, query))
+                        .filter(IndexPlan::beatsScanning)
+                        .sorted(IndexPlan.BY_MERIT.reversed())
+                        .toList();
     }
 
-    /** Waits for an index that is behind, for about as long as a scan would take. So the worst case is twice the best. */
-    private void await(long index, BooleanSupplier isStillWanted) {
-        long startNanos = System.nanoTime();
-        while (indexes.isOpen() && !worker.isStandingAside() && isStillWanted.getAsBoolean()) {
-            Build build = indexes.buildOf(index);
-            long patienceNanos = LEAST_PATIENCE_NANOS + (build.isDone() ? build.keys() * SCAN_NANOS_PER_RECORD : 0);
-            if ((build.isDone() && indexes.lagWrites() <= SMALL_LAG)
-                    || System.nanoTime() - startNanos > patienceNanos) {
-                return;
-            }
-            worker.wake();
-            LockSupport.parkNanos(POLL_NANOS);
-        }
+    /** The store is in order of id, and so it is itself any index that starts with the id. */
+    private @Nullable String indexOfIds(Query query) {
+        return indexes.definitions().stream()
+                .filter(index -> index.collection().equals(query.collection())
+                        && index.fields().getFirst().isId())
+                .filter(_ -> CollectionScan.isBoundedById(query))
+                .map(IndexDefinition::name)
+                .findFirst()
+                .orElse(null);
     }
 }

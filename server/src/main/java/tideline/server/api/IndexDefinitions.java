@@ -2,9 +2,10 @@ package tideline.server.api;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import tideline.query.FieldPath;
 import tideline.query.index.IndexDefinition;
-import tideline.query.index.Indexes;
+import tideline.query.index.IndexStatus;
 import tideline.query.index.QueryEngine;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -34,10 +35,10 @@ record IndexDefinitions(QueryEngine engine, Writes writes) {
     }
 
     Response list() {
-        List<Indexes.Status> indexes = engine.refreshIndexes();
+        List<IndexStatus> indexes = engine.refreshIndexes();
         return JsonOutput.object(200, json -> {
             json.writeArrayFieldStart("indexes");
-            for (Indexes.Status index : indexes) {
+            for (IndexStatus index : indexes) {
                 json.writeStartObject();
                 json.writeStringField("collection", index.definition().collection());
                 json.writeStringField("name", index.definition().name());
@@ -46,9 +47,9 @@ record IndexDefinitions(QueryEngine engine, Writes writes) {
                     json.writeString(field.toString());
                 }
                 json.writeEndArray();
-                json.writeStringField("state", index.isBuilt() ? "ready" : "building");
-                json.writeNumberField("records_read", index.recordsRead());
-                json.writeNumberField("behind_writes", index.lagWrites());
+                json.writeStringField("state", index.phase().name().toLowerCase(Locale.ROOT));
+                json.writeNumberField("records_read", index.records());
+                json.writeNumberField("behind_writes", index.waitingChanges());
                 json.writeEndObject();
             }
             json.writeEndArray();

@@ -58,6 +58,11 @@ final class PacedView implements View {
     }
 
     @Override
+    public long step() {
+        return view.step();
+    }
+
+    @Override
     public long highestStamp() {
         return view.highestStamp();
     }

@@ -15,7 +15,10 @@ import tideline.query.Projection;
 import tideline.query.Query;
 import tideline.query.Search;
 import tideline.query.ViewSource;
+import tideline.query.index.ConflictSearch;
+import tideline.query.index.IndexBuildingException;
 import tideline.query.index.QueryEngine;
+import tideline.query.index.QueryEngine.IfBuilding;
 import tideline.query.index.QueryEngine.Result;
 import tideline.record.Key;
 import tideline.server.http.Problem;
@@ -76,11 +79,9 @@ final class Queries {
         Key after = conflictsAfter(call, collection);
         int limit = call.limit();
         State state = reads.awaitCondition(call);
-        engine.awaitConflicts(() -> !call.request().clientHasGone());
+        engine.indexOfConflicts().await(() -> !call.request().clientHasGone());
         ReadScheduler.Reading reading = (views, out) -> engine.conflicts(
-                collection,
-                after,
-                limit + 1,
+                new ConflictSearch(collection, after, limit + 1),
                 views,
                 (result, view) ->
                         JsonOutput.writeObject(out, json -> writeConflicts(result.found(), limit, view, json)));
@@ -88,22 +89,39 @@ final class Queries {
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }
 
+    /** An index can be lost between the wait and the search, to damage or a snapshot. A query waits again, but only once. */
     private void run(PendingQuery query, Request request, Receiver receiver, OutputStream client) throws IOException {
-        query.inspect(parsed -> {
-            engine.awaitIndex(parsed, () -> !request.clientHasGone());
-            return true;
-        });
-        scheduler.run((views, out) -> search(query.parse(), views, receiver, out), query.heapBytes(), request, client);
+        try {
+            run(query, IfBuilding.REFUSE, request, receiver, client);
+        } catch (IndexBuildingException _) {
+            run(query, IfBuilding.SCAN, request, receiver, client);
+        }
     }
 
-    private void search(Query query, ViewSource views, Receiver receiver, OutputStream out) throws IOException {
+    private void run(PendingQuery query, IfBuilding ifBuilding, Request request, Receiver receiver, OutputStream client)
+            throws IOException {
+        query.inspect(engine::indexesFor).await(() -> !request.clientHasGone());
+        scheduler.run(
+                (views, out) -> search(query.parse(), ifBuilding, views, receiver, out),
+                query.heapBytes(),
+                request,
+                client);
+    }
+
+    private void search(Query query, IfBuilding ifBuilding, ViewSource views, Receiver receiver, OutputStream out)
+            throws IOException {
         if (query.count()) {
             engine.search(
-                    query, Search::count, views, (count, _) -> receiver.take(json -> writeCount(count, json), out));
+                    query,
+                    Search::count,
+                    ifBuilding,
+                    views,
+                    (count, _) -> receiver.take(json -> writeCount(count, json), out));
         } else {
             engine.search(
                     query,
                     Search::page,
+                    ifBuilding,
                     views,
                     (page, view) -> receiver.take(json -> writePage(query, page, view, json), out));
         }

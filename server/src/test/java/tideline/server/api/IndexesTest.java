@@ -115,7 +115,7 @@ class IndexesTest {
             depot.put("/v1/records/c/1", "{\"line\":1,\"status\":2}").expect(200);
             define(depot, "[\"line\\nstatus\"]");
             define(depot, "[\"line\",\"status\"]");
-            assertEquals(List.of("1"), idsByIndex(depot, "\"selector\":{\"line\":1}"));
+            assertEquals(List.of("1"), ids(depot, "\"selector\":{\"line\":1}"));
         }
     }
 
@@ -131,9 +131,33 @@ class IndexesTest {
             String blanking = writeAlone("train-2", "{\"y\":2}", true);
 
             deliver("train-2", blanking, depot);
-            assertEquals(List.of("1", "2"), idsByIndex(depot, "\"sort\":[\"line\"]"));
+            assertEquals(List.of("1", "2"), ids(depot, "\"sort\":[\"line\"]"));
             deliver("train-1", hiding, depot);
-            assertEquals(List.of("2"), idsByIndex(depot, "\"sort\":[\"line\"]"));
+            assertEquals(List.of("2"), ids(depot, "\"sort\":[\"line\"]"));
+        }
+    }
+
+    @Test
+    void aSearchOfAnyConflictFindsWhatEachCrewWroteInEachField() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            String lost;
+            try (var alone = TestServer.train(dir, "train-1")) {
+                lost = alone.put("/v1/records/c/1", "{\"status\":\"fixed\",\"severity\":5}")
+                        .tag();
+            }
+            Thread.sleep(2); // Only the wall clock can rank two writes that know nothing of each other.
+            depot.put("/v1/records/c/1", "{\"status\":\"open\",\"severity\":1}").expect(200);
+            deliver("train-1", lost, depot);
+            for (String fields : List.of("[\"other\"]", "[\"status\",\"severity\"]", "[\"severity\",\"_id\"]")) {
+                define(depot, fields);
+                String dangerous = "\"selector\":{\"status\":\"open\",\"severity\":5}";
+                String any = "\"conflicts\":\"any\",";
+                assertEquals(List.of(), ids(depot, dangerous));
+                assertEquals(List.of("1"), ids(depot, any + dangerous));
+                assertEquals(List.of(), ids(depot, any + "\"selector\":{\"severity\":{\"$gt\":1,\"$lt\":5}}"));
+                assertEquals(
+                        List.of("1"), ids(depot, any + "\"selector\":{\"$and\":[{\"severity\":1},{\"severity\":5}]}"));
+            }
         }
     }
 
@@ -166,7 +190,7 @@ class IndexesTest {
         eventually("it is built", () -> server.get("/v1/indexes").text().contains("ready"));
     }
 
-    private static List<String> idsByIndex(TestServer server, String members) throws Exception {
+    private static List<String> ids(TestServer server, String members) throws Exception {
         JsonNode page = post(server, TestServer.JSON.readTree("{\"collection\":\"c\"," + members + "}"));
         return page.get("records").findValuesAsText("id");
     }
@@ -182,9 +206,9 @@ class IndexesTest {
     }
 
     private static void damage(Path folder) throws Exception {
-        try (Stream<Path> files = Files.list(folder)) {
+        try (Stream<Path> files = Files.walk(folder)) {
             for (Path file :
-                    files.filter(each -> each.toString().endsWith(".sst")).toList()) {
+                    files.filter(each -> each.toString().endsWith(".segment")).toList()) {
                 byte[] bytes = Files.readAllBytes(file);
                 bytes[bytes.length / 3] ^= 1;
                 Files.write(file, bytes);
@@ -232,6 +256,7 @@ class IndexesTest {
         var json = (ObjectNode) TestServer.JSON.readTree("{\"collection\":\"c\",\"selector\":%s,\"sort\":[%s]}"
                 .formatted(
                         byScan ? "{\"$or\":[" + query.selector() + "]}" : query.selector(), sort.replaceAll(",$", "")));
+        json.put("conflicts", query.anyConflict() ? "any" : null);
         List<String> found = new ArrayList<>(List.of(
                 post(server, json.deepCopy().put("count", true)).get("count").asText()));
         json.put("limit", query.limit());

@@ -33,7 +33,7 @@ class QueriesTest {
         depot = TestServer.depot(dir, "depot-1");
         put("defects", "a", "{'line':12,'severity':4,'site':{'km':1.50,'side':'up'},'tags':['rail','weld']}");
         put("defects", "b", "{'line':12.0,'severity':'4','tags':[],'parts':[{'n':1},{'n':7,'x':0}]}");
-        put("defects", "c", "{'line':3,'severity':5,'site':null}");
+        put("defects", "c", "{'line':3,'severity':5,'site':null,'_id':'a'}");
         put("defects", "d", "{'line':12,'severity':5e0}");
     }
 
@@ -58,6 +58,11 @@ class QueriesTest {
             'selector':{'$or':[{'line':3},{'$and':[{'severity':'4'}]}]}   | bc
             'sort':[{'severity':'desc'}]                                  | bcda
             'sort':[{'site':'asc'},{'severity':'desc'}]                   | bdca
+            'selector':{'_id':{'$gte':'b','$lt':'d'}}                     | bc
+            'selector':{'_id':{'$in':['d','a','x',7]},'line':12}          | ad
+            'selector':{'_id':{'$ne':'a'}},'sort':[{'_id':'desc'}]        | dcb
+            'selector':{'\\\\_id':'a'}                                     | c
+            'sort':[{'line':'desc'},{'_id':'desc'}]                       | dbac
             'sort':[{'line':'desc'}]                                      | abdc
             """)
     void selectsAndSortsAsDocumented(String query, String ids) throws Exception {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,7 +36,7 @@ record RandomQueries(Random random) {
             IntStream.range(0, 300).mapToObj(Integer::toString).collect(joining(",", "[", "]")));
 
     /** @param sort the elements of the array, each followed by a comma */
-    record Query(String selector, String sort, int limit) {}
+    record Query(String selector, String sort, int limit, boolean anyConflict) {}
 
     String batch(int lines) {
         return Stream.generate(this::edit).limit(lines).collect(joining("\n"));
@@ -46,9 +47,12 @@ record RandomQueries(Random random) {
         if (random.nextBoolean()) {
             Collections.shuffle(paths, random);
         }
+        if (random.nextInt(4) == 0) {
+            paths.add(random.nextInt(paths.size()), "_id");
+        }
         int conditions = random.nextInt(4);
         String selector = paths.subList(0, conditions).stream()
-                .map(path -> "\"" + path + "\":" + condition())
+                .map(path -> "\"" + path + "\":" + condition(path.equals("_id") ? this::id : this::value))
                 .collect(joining(",", "{", "}"));
         int firstSorted = random.nextInt(conditions + 1);
         String direction = pick(List.of("asc", "desc"));
@@ -57,17 +61,21 @@ record RandomQueries(Random random) {
                 .limit(random.nextInt(4))
                 .map(path -> "{\"%s\":\"%s\"},".formatted(path, random.nextInt(6) == 0 ? "asc" : direction))
                 .collect(joining());
-        return new Query(selector, sort, pick(List.of(1, 3, 10, 1_000)));
+        return new Query(selector, sort, pick(List.of(1, 3, 10, 1_000)), random.nextInt(3) == 0);
     }
 
-    private String condition() {
+    private String condition(Supplier<String> values) {
         return switch (random.nextInt(8)) {
-            case 0 -> "{\"%s\":%s}".formatted(pick(List.of("$gt", "$gte", "$lt", "$lte", "$ne")), value());
-            case 1 -> "{\"$gte\":%s,\"$lt\":%s}".formatted(value(), value());
-            case 2 -> "{\"%s\":[%s,%s]}".formatted(pick(List.of("$in", "$in", "$nin")), value(), value());
-            case 3 -> random.nextBoolean() ? "{\"$exists\":" + random.nextBoolean() + "}" : value();
-            default -> value();
+            case 0 -> "{\"%s\":%s}".formatted(pick(List.of("$gt", "$gte", "$lt", "$lte", "$ne")), values.get());
+            case 1 -> "{\"$gte\":%s,\"$lt\":%s}".formatted(values.get(), values.get());
+            case 2 -> "{\"%s\":[%s,%s]}".formatted(pick(List.of("$in", "$in", "$nin")), values.get(), values.get());
+            case 3 -> random.nextBoolean() ? "{\"$exists\":" + random.nextBoolean() + "}" : values.get();
+            default -> values.get();
         };
+    }
+
+    private String id() {
+        return "\"" + random.nextInt(150) + "\"";
     }
 
     private String edit() {

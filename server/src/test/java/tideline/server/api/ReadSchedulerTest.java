@@ -230,6 +230,11 @@ class ReadSchedulerTest implements Handler {
         }
 
         @Override
+        public long step() {
+            return 0;
+        }
+
+        @Override
         public long highestStamp() {
             return 0;
         }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,26 +53,28 @@ public final class Staging implements AutoCloseable {
      * As {@link #write}, but the file outlives this staging and the process, until it is ingested or the cache is cleared.
      *
      * @param name stands for these rows and no others, since they are not read if there is a sound file already
+     * @return whether there was
      */
-    public void writeCached(String name, Supplier<Cursor> source) {
+    public boolean writeCached(String name, Supplier<Cursor> source) {
         Path cached = cacheFolder.resolve(name + ".sst");
-        if (!isSound(cached)) {
-            try (RowWriter out = new RowWriter(options, newFile, newBlobId)) {
-                mergeAll(source.get(), out);
-                // Rows and their blobs are two files, of which a crash could leave one, so they are never cached.
-                if (out.hasBlobs()) {
-                    keep(out);
-                    return;
-                }
-                List<Path> written = out.finish();
-                if (written.isEmpty()) {
-                    return;
-                }
-                // Only a file that is whole and synced gets the name.
-                move(written.getFirst(), cached);
-            }
+        if (isSound(cached)) {
+            files.add(cached);
+            return true;
         }
-        files.add(cached);
+        try (RowWriter out = new RowWriter(options, newFile, newBlobId)) {
+            mergeAll(source.get(), out);
+            // Rows and their blobs are two files, of which a crash could leave one, so they are never cached.
+            if (out.hasBlobs()) {
+                keep(out);
+                return false;
+            }
+            // Only a file that is whole and synced gets the name.
+            for (Path written : out.finish()) {
+                move(written, cached);
+                files.add(cached);
+            }
+            return false;
+        }
     }
 
     /** It lasts until it is {@linkplain #release released}, or this staging is closed. */

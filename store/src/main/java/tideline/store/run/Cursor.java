@@ -2,6 +2,7 @@ package tideline.store.run;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
 import tideline.record.Key;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
@@ -19,6 +20,29 @@ public abstract class Cursor {
     private int end;
     private @Nullable LargeRecord large;
 
+    /** Stands on its one row already. */
+    public static Cursor on(byte[] key, StoredRecord record) {
+        Cursor cursor = new Cursor() {
+            @Override
+            public boolean next() {
+                return false;
+            }
+        };
+        switch (record) {
+            case LargeRecord large -> cursor.showLarge(key, large);
+            case RecordState(var state) ->
+                cursor.show(
+                        new ByteWriter(key.length + state.length)
+                                .raw(key)
+                                .raw(state)
+                                .buffer(),
+                        0,
+                        key.length,
+                        key.length + state.length);
+        }
+        return cursor;
+    }
+
     /** Steps to the next row, if there is one. */
     public abstract boolean next();
 
@@ -33,6 +57,11 @@ public abstract class Cursor {
     protected final void showLarge(byte[] key, LargeRecord record) {
         show(key, 0, key.length, key.length);
         large = record;
+    }
+
+    protected final void showRowOf(Cursor other) {
+        show(other.bytes, other.keyFrom, other.stateFrom, other.end);
+        large = other.large;
     }
 
     /** The row's entries, if they are too many for an array. */

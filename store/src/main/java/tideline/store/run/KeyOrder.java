@@ -7,7 +7,7 @@ import java.util.Arrays;
  * has in common, packs the next five bytes and the row's number into a long, sorts those, and does the same again
  * within each tie.
  */
-final class KeyOrder {
+public final class KeyOrder {
     private static final int DIGIT_BYTES = 5;
     private static final int ROW_BITS = 21;
     private static final int LENGTH_BITS = 3;
@@ -24,7 +24,7 @@ final class KeyOrder {
     private int repeats;
 
     /** @param starts where each key starts, and then where the last ends */
-    KeyOrder(byte[] bytes, int[] starts, int size) {
+    public KeyOrder(byte[] bytes, int[] starts, int size) {
         if (size > MAX_ROWS) {
             throw new IllegalArgumentException(size + " rows are too many for one run");
         }
@@ -42,7 +42,8 @@ final class KeyOrder {
         return places.length - repeats;
     }
 
-    int rowAt(int place) {
+    /** Rows with one key come in the order in which they were given. */
+    public int rowAt(int place) {
         return (int) places[place] & (MAX_ROWS - 1);
     }
 

@@ -42,6 +42,25 @@ public record KeyRange(byte[] from, byte @Nullable [] until) {
         return ranges;
     }
 
+    public static KeyRange ofCollection(String collection) {
+        byte[] from = Keys.of(collection, "");
+        byte[] until = from.clone();
+        until[until.length - 1]++;
+        return new KeyRange(from, until);
+    }
+
+    /** What is left of it inside another, if anything. */
+    public Optional<KeyRange> within(KeyRange other) {
+        boolean endsFirst = other.until == null || (until != null && Arrays.compareUnsigned(until, other.until) < 0);
+        byte[] start = Arrays.compareUnsigned(from, other.from) > 0 ? from : other.from;
+        return new KeyRange(new byte[0], endsFirst ? until : other.until).notBelow(start);
+    }
+
+    public boolean contains(Cursor row) {
+        return Arrays.compareUnsigned(row.bytes(), row.keyFrom(), row.stateFrom(), from, 0, from.length) >= 0
+                && reaches(row);
+    }
+
     /** What is left of it from a key on, if anything. */
     public Optional<KeyRange> notBelow(byte[] key) {
         if (Arrays.compareUnsigned(key, from) <= 0) {

@@ -5,8 +5,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
 
@@ -54,6 +56,24 @@ public final class Run {
             }
         }
         return rows.toRun(runs.stream().mapToLong(Run::inputBytes).sum());
+    }
+
+    /** @param keep says whether a row stays, and appends whichever of its entries do */
+    public Run sifted(KeyRange range, BiPredicate<Cursor, ByteWriter> keep) {
+        Rows rows = new Rows(0, 0);
+        ByteWriter entries = new ByteWriter();
+        for (Cursor row = cursor(range.from(), range.until()); row.next(); entries.clear()) {
+            if (keep.test(row, entries)) {
+                rows.startKey().raw(row.bytes(), row.keyFrom(), row.keySize());
+                rows.startState().raw(entries.buffer(), 0, entries.size());
+            }
+        }
+        Run roomy = rows.toRun(0);
+        return new Run(
+                Arrays.copyOf(roomy.bytes, roomy.rowBytes + Integer.BYTES * (2 * roomy.size + 1)),
+                roomy.rowBytes,
+                roomy.size,
+                0);
     }
 
     public int size() {

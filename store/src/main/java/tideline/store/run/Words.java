@@ -5,13 +5,13 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Reads keys eight bytes at a time, as longs whose unsigned order is that of the bytes. */
-final class Words {
+public final class Words {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private Words() {}
 
     /** Zeros stand in for whatever lies at or after {@code end}. */
-    static long at(byte[] bytes, int at, int end) {
+    public static long at(byte[] bytes, int at, int end) {
         int left = end - at;
         if (left <= 0) {
             return 0;

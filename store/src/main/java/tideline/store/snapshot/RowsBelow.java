@@ -19,7 +19,7 @@ final class RowsBelow extends Cursor {
         if (!rows.next() || !range.reaches(rows)) {
             return false;
         }
-        show(rows.bytes(), rows.keyFrom(), rows.stateFrom(), rows.stateFrom() + rows.stateSize());
+        showRowOf(rows);
         return true;
     }
 }

@@ -99,7 +99,7 @@ final class SnapshotJoiner {
                     packed.stream().map(page -> unpack.apply(page.toBytes())).iterator();
             own.readFrom(range.from(), rows -> {
                 var maps = new JoinedRows.Maps(tables.horizonOf(tables.held()), tables.horizonOf(reclaimed));
-                tables.staging().writeCached(file, () -> new JoinedRows(rows, theirs, range, maps, scratch));
+                tables.write(file, () -> new JoinedRows(rows, theirs, range, maps, scratch));
                 return range;
             });
         } finally {

@@ -10,6 +10,7 @@ import tideline.clock.MalformedException;
 import tideline.record.Thresholds;
 import tideline.record.block.Block;
 import tideline.store.SnapshotInstaller;
+import tideline.store.StoreListener;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Fold;
 import tideline.store.run.KeyRange;
@@ -26,6 +27,8 @@ public final class SnapshotStager implements SnapshotInstaller {
     public interface Target {
         RowSource view();
 
+        StoreListener listener();
+
         /** @param reclaimed the sources' reclaimed maps, which the store inherits */
         void install(Staging staging, ClockMap map, long highestStamp, ClockMap reclaimed);
     }
@@ -34,6 +37,7 @@ public final class SnapshotStager implements SnapshotInstaller {
     private final Staging staging;
     private final ClockMap held;
     private final TableJobs jobs;
+    private final int threads;
     private final long mergeBytes;
     private final Target target;
     private final List<Block> blocks = new ArrayList<>();
@@ -54,17 +58,21 @@ public final class SnapshotStager implements SnapshotInstaller {
         this.staging = staging;
         this.held = held;
         this.jobs = new TableJobs(workers);
+        this.threads = workers.count();
         this.mergeBytes = mergeBytes;
         this.target = target;
     }
 
     @Override
     public void begin(ClockMap map, ClockMap floor) {
-        if (snapshot != null) {
+        if (snapshot == null) {
+            target.listener().beginStaging(threads);
+        } else {
+            target.listener().stageUnseen();
             snapshot.breakOff();
             reclaimed = reclaimed.join(snapshot.reclaimed(), lineage);
         }
-        StagedTables tables = new StagedTables(staging, lineage, held.join(floor, lineage));
+        StagedTables tables = new StagedTables(staging, lineage, held.join(floor, lineage), target.listener());
         snapshot = new ChunkTaker(map, tables, jobs, target::view, mergeBytes);
     }
 
@@ -91,6 +99,7 @@ public final class SnapshotStager implements SnapshotInstaller {
     public void addWrites(List<Block> more) {
         jobs.awaitRoom();
         for (Block block : more) {
+            target.listener().stageUnseen();
             blocks.add(block);
             blocksBytes += block.rawBytes();
             highestStamp = Math.max(highestStamp, block.highestStamp());
@@ -123,6 +132,7 @@ public final class SnapshotStager implements SnapshotInstaller {
             closed = true;
             jobs.close();
             staging.close();
+            target.listener().endStaging();
         }
     }
 

@@ -6,6 +6,7 @@ import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.record.merge.PageContext;
+import tideline.store.StoreListener;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Cursor;
 
@@ -18,11 +19,15 @@ import tideline.store.run.Cursor;
  * @param held what the store had applied when the transfer began, which covers its reclaimed map until the transfer
  *     ends; and what earlier passes have staged, which may also lack a removal that their source had reclaimed
  */
-record StagedTables(Staging staging, Lineage lineage, ClockMap held) {
+record StagedTables(Staging staging, Lineage lineage, ClockMap held, StoreListener listener) {
 
     /** @param name stands for these rows and no others */
     void write(String name, Supplier<Cursor> rows) {
-        staging.writeCached("%s-%x".formatted(name, held.hashCode()), rows);
+        boolean wasCached = staging.writeCached(
+                "%s-%x".formatted(name, held.hashCode()), () -> new WatchedRows(rows.get(), listener.stageFile()));
+        if (wasCached) {
+            listener.stageUnseen();
+        }
     }
 
     /** For reading the rows that are to be written, from the pages of a snapshot. */

@@ -1,0 +1,178 @@
+package tideline.lab.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tideline.lab.fleet.Api;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.workload.Workload;
+
+/** One return of a train that has some indexes, and what its crew then waits for. */
+final class QueryTrial {
+    private static final int QUERIES_PER_SECOND = 20;
+    private static final int WARM_UP_SECONDS = 10;
+
+    @Option(names = "--others", split = ";", description = "The fields of the second and third indexes, in JSON.")
+    private List<String> others = List.of("[\"crew\",\"logged_at\"]", "[\"asset\"]");
+
+    @Option(names = "--during", description = "Queries a second while it catches up.")
+    private int queriesDuring;
+
+    @Option(names = "--interrupt", description = "Kills the train and starts it again once so many MB have crossed.")
+    private long interruptMegabytes;
+
+    @Option(
+            names = "--seconds",
+            description = "How long to measure the steady state, with queries and without. 0 skips it.")
+    private int seconds = 30;
+
+    @Option(names = "--recovery", description = "Also times the first answer after a kill, and after damage.")
+    private boolean recovery;
+
+    @Mixin
+    private final LinkOptions link = new LinkOptions();
+
+    void run(int indexes, Site site, Report report) throws IOException, InterruptedException {
+        report.put("indexes", indexes);
+        ReplicaProcess depot = site.depot(Past.DEPOT);
+        Homecoming homecoming = new Homecoming(site, depot, 1, link.shape());
+        Train train = homecoming.trains().getFirst();
+        site.awaitPrepared();
+        build(indexes, train.replica(), report);
+        if (interruptMegabytes > 0) {
+            interrupt(train);
+        }
+        homecoming.run(new Report(), () -> {
+            if (indexes > 0) {
+                awaitFirstAnswer(homecoming, train.api(), report);
+            }
+        });
+        Arrival arrival = homecoming.firstArrival();
+        report.put("came", Arrival.wayOf(arrival.received())).put("link_mb", arrival.linkBytes() / 1e6);
+        report.put("current_seconds", arrival.seconds()).put("train_cpu_seconds", arrival.cpuSeconds());
+        try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {
+            if (seconds > 0) {
+                steadyState(indexes, train.replica(), report);
+            }
+            if (recovery && indexes > 0) {
+                recover(train.replica(), report);
+            }
+        }
+        Agreement.check(site, new Report());
+        if (indexes > 0) {
+            report.put("matches_compared", new DefectQueries(train.api()).compareWithScan(site.workload()));
+        }
+        Progress.say("%s", report);
+    }
+
+    private void build(int indexes, ReplicaProcess train, Report report) throws IOException, InterruptedException {
+        Meter meter = new Meter(train);
+        Stopwatch watch = new Stopwatch();
+        for (int i = 0; i < indexes; i++) {
+            String fields = i == 0 ? DefectQueries.FIELDS : others.get(i - 1);
+            train.api()
+                    .send("PUT", "/v1/indexes/defects/index-" + i, ("{\"fields\":" + fields + "}").getBytes(UTF_8))
+                    .json();
+        }
+        while (train.api().get("/v1/indexes").json().findValuesAsText("state").stream()
+                .anyMatch(state -> !state.equals("ready"))) {
+            Progress.update("waiting for the indexes");
+            Thread.sleep(50);
+        }
+        if (indexes > 0) {
+            report.put("build_seconds", watch.seconds()).put("build_cpu_seconds", meter.cpuSeconds());
+            report.put("built_mb", indexMegabytes(train));
+        }
+    }
+
+    private void interrupt(Train train) throws IOException, InterruptedException {
+        train.link().heal();
+        while (train.linkBytes() < interruptMegabytes * 1_000_000) {
+            Thread.sleep(10);
+        }
+        train.replica().kill();
+        train.link().cut();
+        train.replica().start();
+    }
+
+    /** Asks the moment that the train says that it is current, while all the writes go on. */
+    private void awaitFirstAnswer(Homecoming homecoming, Api train, Report report)
+            throws IOException, InterruptedException {
+        Stopwatch sinceRestored = new Stopwatch();
+        var queries = new DefectQueries(train);
+        try (Paced during = new Paced(queriesDuring, () -> queries::askByIndex)) {
+            homecoming.awaitAllCurrent();
+            queries.askByIndex();
+            report.put("first_answer_seconds", sinceRestored.seconds());
+            report.put("after_current_seconds", sinceRestored.seconds() - homecoming.seconds());
+            if (queriesDuring > 0) {
+                during.latencies().reportTo(report, "during");
+            }
+        }
+    }
+
+    private void steadyState(int indexes, ReplicaProcess train, Report report)
+            throws IOException, InterruptedException {
+        Thread.sleep(WARM_UP_SECONDS * 1000L);
+        Meter withoutQueries = new Meter(train);
+        Thread.sleep(seconds * 1000L);
+        report.put("cores_without_queries", withoutQueries.cores()).put("index_mb", indexMegabytes(train));
+        if (indexes == 0) {
+            return;
+        }
+        var queries = new DefectQueries(train.api());
+        try (Paced paced = new Paced(QUERIES_PER_SECOND, () -> queries::askByIndex)) {
+            Thread.sleep(WARM_UP_SECONDS * 1000L);
+            paced.latencies().reset();
+            Meter withQueries = new Meter(train);
+            Thread.sleep(seconds * 1000L);
+            report.put("cores_with_queries", withQueries.cores());
+            paced.latencies()
+                    .reportTo(report.put("query_p50_ms", paced.latencies().millisAt(50)), "query");
+        }
+    }
+
+    private static void recover(ReplicaProcess train, Report report) throws IOException, InterruptedException {
+        train.kill();
+        report.put("after_kill_seconds", timeStartAndFirstAnswer(train));
+        train.kill();
+        for (Path file : indexFiles(train)) {
+            Files.write(file, new byte[] {1}, StandardOpenOption.APPEND);
+        }
+        report.put("after_damage_seconds", timeStartAndFirstAnswer(train));
+    }
+
+    private static double timeStartAndFirstAnswer(ReplicaProcess train) throws IOException, InterruptedException {
+        Stopwatch watch = new Stopwatch();
+        train.start();
+        new DefectQueries(train.api()).askByIndex();
+        return watch.seconds();
+    }
+
+    private static long indexMegabytes(ReplicaProcess train) {
+        return indexFiles(train).stream()
+                        .mapToLong(file -> file.toFile().length())
+                        .sum()
+                / 1_000_000;
+    }
+
+    /** Files come and go while it looks. */
+    private static List<Path> indexFiles(ReplicaProcess train) {
+        return childrenOf(train.spec().data().resolve("indexes").toFile())
+                .flatMap(QueryTrial::childrenOf)
+                .map(File::toPath)
+                .toList();
+    }
+
+    private static Stream<File> childrenOf(File folder) {
+        return Stream.ofNullable(folder.listFiles()).flatMap(Stream::of);
+    }
+}

@@ -1,0 +1,122 @@
+package tideline.query.index;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.store.StoreListener.Step;
+import tideline.store.run.Run;
+
+/**
+ * The store's steps that one index has yet to take. A step arrives as the store's own runs, which costs its writer next to
+ * nothing, and is later <em>sifted</em> down to the entries that the index needs. Thread-safe.
+ */
+final class ChangeQueue {
+    /** The objects around a run, which outweigh a single write's. */
+    private static final int RUN_OVERHEAD_BYTES = 160;
+
+    sealed interface Change {
+        long step();
+    }
+
+    record Writes(long step, List<Run> runs) implements Change {}
+
+    /** @param staged what the index made of the snapshot's rows */
+    record Install(long step, ClockMap map, StagedIndex staged) implements Change {}
+
+    /** A step of which the index knows nothing. */
+    record Gap(long step, long highestStamp) implements Change {}
+
+    private final Indexer indexer;
+    private final Queue<Change> arrived = new ConcurrentLinkedQueue<>();
+    private final Queue<Change> sifted = new ArrayDeque<>();
+    private final AtomicLong heapBytes = new AtomicLong();
+    private final AtomicLong rows = new AtomicLong();
+
+    ChangeQueue(Indexer indexer) {
+        this.indexer = indexer;
+    }
+
+    long heapBytes() {
+        return heapBytes.get();
+    }
+
+    long rows() {
+        return rows.get();
+    }
+
+    /** Never waits. An index that is so far behind loses track instead, and is built again. */
+    void offerWrites(Step step, List<Run> runs, long maxHeapBytes) {
+        List<Run> relevant =
+                runs.stream().filter(run -> run.bytesIn(indexer.keys()) > 0).toList();
+        if (relevant.isEmpty()) {
+            return;
+        }
+        if (heapBytes() > maxHeapBytes) {
+            arrived.add(new Gap(step.number(), step.highestStamp()));
+        } else {
+            count(relevant, 1);
+            arrived.add(new Writes(step.number(), relevant));
+        }
+    }
+
+    void offerInstall(Step step, @Nullable StagedIndex staged) {
+        arrived.add(
+                staged == null
+                        ? new Gap(step.number(), step.highestStamp())
+                        : new Install(step.number(), step.map(), staged));
+    }
+
+    synchronized void sift() {
+        for (Change change = arrived.poll(); change != null; change = arrived.poll()) {
+            if (change instanceof Writes(long step, List<Run> runs)) {
+                List<Run> kept = sift(runs);
+                count(kept, 1);
+                count(runs, -1);
+                if (!kept.isEmpty()) {
+                    sifted.add(new Writes(step, kept));
+                }
+            } else {
+                if (change instanceof Gap gap) {
+                    indexer.noteUnseenWrites(gap.highestStamp());
+                }
+                sifted.add(change);
+            }
+        }
+    }
+
+    synchronized List<Run> sift(List<Run> runs) {
+        return runs.stream()
+                .map(run -> run.sifted(indexer.keys(), indexer::sift))
+                .filter(run -> run.size() > 0)
+                .toList();
+    }
+
+    synchronized void noteUnseenWrites(long highestStamp) {
+        indexer.noteUnseenWrites(highestStamp);
+    }
+
+    /** Sifted, and in order. */
+    synchronized List<Change> takeThrough(long step) {
+        sift();
+        List<Change> taken = new ArrayList<>();
+        while (sifted.peek() instanceof Change change && change.step() <= step) {
+            taken.add(sifted.remove());
+            if (change instanceof Writes writes) {
+                count(writes.runs(), -1);
+            }
+        }
+        return taken;
+    }
+
+    private void count(List<Run> runs, int sign) {
+        for (Run run : runs) {
+            heapBytes.addAndGet(sign * (run.sizeBytes() + RUN_OVERHEAD_BYTES));
+            rows.addAndGet(sign * (long) run.size());
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package tideline.query.index;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteWriter;
+import tideline.clock.Horizon;
+import tideline.query.FieldPath;
+import tideline.query.segment.BlockTableReader;
+import tideline.query.segment.LevelsEdit;
+import tideline.query.segment.RowFinder;
+import tideline.query.segment.SegmentBuilder;
+import tideline.record.Thresholds;
+import tideline.record.merge.FieldSubset;
+import tideline.record.merge.LargeRecord;
+import tideline.store.run.Cursor;
+import tideline.store.run.KeyRange;
+
+/** Lists a collection's records in the order of some of their fields. Each row is a {@link FieldRow}. */
+final class FieldIndexer implements Indexer {
+    /** Room for a conflicting value from every writer in a fleet of several thousand. */
+    private static final int MAX_ROW_BYTES = Thresholds.of(256 << 10, 160);
+
+    /** Of a large record's entries that bear on the columns. */
+    private static final int MAX_SIFTED_BYTES = 8 << 20;
+
+    private final KeyRange keys;
+    private final List<FieldPath> columns;
+    private final FieldSubset fields;
+
+    FieldIndexer(IndexDefinition definition) {
+        keys = KeyRange.ofCollection(definition.collection());
+        columns = definition.columns();
+        fields = new FieldSubset(columns.stream().map(FieldPath::field).toList());
+    }
+
+    FieldRow newRow() {
+        return new FieldRow(columns, fields);
+    }
+
+    @Override
+    public KeyRange keys() {
+        return keys;
+    }
+
+    @Override
+    public boolean sift(Cursor change, ByteWriter entries) {
+        int before = entries.size();
+        fields.appendEntries(change.bytes(), change.stateFrom(), change.stateSize(), entries);
+        return entries.size() > before;
+    }
+
+    @Override
+    public boolean followsSnapshots() {
+        return true;
+    }
+
+    @Override
+    public RowMaker rowMaker(LevelsEdit edit, long maxHeapBytes) {
+        return new FieldRowMaker(edit, edit.newBuilder(columns.size(), maxHeapBytes));
+    }
+
+    private final class FieldRowMaker implements RowMaker {
+        private final LevelsEdit edit;
+        private final SegmentBuilder out;
+        private final FieldRow row = newRow();
+        private final ByteWriter encoded = new ByteWriter();
+
+        FieldRowMaker(LevelsEdit edit, SegmentBuilder out) {
+            this.edit = edit;
+            this.out = out;
+        }
+
+        @Override
+        public void addRecord(Cursor record) {
+            if (take(record, null)) {
+                row.state().reduce();
+                write(record.bytes(), record.keyFrom(), record.stateFrom());
+            } else {
+                addMark(record.keyBytes(), RowMark.TOO_LARGE);
+            }
+        }
+
+        @Override
+        public void addChange(Cursor change, RowFinder oldRows, Horizon known) {
+            boolean fits = take(change, known);
+            if (fits && row.state().isEmpty()) {
+                return;
+            }
+            BlockTableReader old = oldRows.find(change.bytes(), change.keyFrom(), change.stateFrom());
+            RowMark mark = !fits ? RowMark.UNREAD : old == null ? null : RowMark.on(old);
+            if (mark == null && old != null) {
+                row.read(old);
+            }
+            if (mark == null && !row.state().reduce()) {
+                return;
+            }
+            // Even a mark is replaced, which tells whoever is reading the record that it has changed again.
+            if (old != null) {
+                edit.kill(old);
+            }
+            if (mark == null) {
+                write(change.bytes(), change.keyFrom(), change.stateFrom());
+            } else {
+                addMark(change.keyBytes(), mark);
+            }
+        }
+
+        @Override
+        public void addCopy(BlockTableReader old) {
+            if (RowMark.on(old) instanceof RowMark mark) {
+                mark.addRow(old.key(), 0, old.keySize(), out);
+            } else {
+                row.clear();
+                row.read(old);
+                write(old.key(), 0, old.keySize());
+            }
+        }
+
+        @Override
+        public void addMark(byte[] key, RowMark mark) {
+            mark.addRow(key, 0, key.length, out);
+        }
+
+        @Override
+        public void finish() {
+            out.finish();
+        }
+
+        /** Starts the row with a cursor's entries, unless they are too many. */
+        private boolean take(Cursor source, @Nullable Horizon known) {
+            row.clear();
+            if (!(source.large() instanceof LargeRecord large)) {
+                row.state().addEntries(source.bytes(), source.stateFrom(), source.stateSize(), known);
+                return true;
+            }
+            ByteWriter sifted = new ByteWriter();
+            boolean fits = fields.appendEntries(large, MAX_SIFTED_BYTES, sifted);
+            row.state().addEntries(sifted.buffer(), 0, fits ? sifted.size() : 0, known);
+            return fits;
+        }
+
+        private void write(byte[] key, int from, int to) {
+            encoded.clear();
+            row.writeTo(encoded, out);
+            if (encoded.size() > MAX_ROW_BYTES) {
+                RowMark.TOO_LARGE.addRow(key, from, to, out);
+            } else if (encoded.size() > 0) {
+                IndexEntry.addAll(row, out);
+                out.addRow(key, from, to, encoded);
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package tideline.query.index;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tideline.budget.DiskBudget;
+import tideline.budget.DiskShare;
+import tideline.query.segment.SegmentFolder;
+import tideline.record.Thresholds;
+
+/**
+ * Divides the indexes' shares of the heap and the disk. Their segments come first. Half of the heap that is left is for
+ * the changes that wait, and half for making segments. Thread-safe.
+ */
+final class IndexSpace {
+    /** A query may have to join a whole batch, which at this size takes about a third of a second. */
+    private static final long MAX_BATCH_BYTES = Thresholds.of(32 << 20, 2 << 10);
+
+    private static final long LEAST_BYTES = 64 << 10;
+
+    private final long heapShareBytes;
+    private final DiskBudget disk;
+    private final List<SegmentFolder> folders = new CopyOnWriteArrayList<>();
+
+    IndexSpace(long heapShareBytes, DiskBudget disk) {
+        this.heapShareBytes = heapShareBytes;
+        this.disk = disk;
+    }
+
+    SegmentFolder open(Path path, long firstNumber) {
+        var folder = new SegmentFolder(path, firstNumber, this::hasRoom);
+        folders.add(folder);
+        return folder;
+    }
+
+    void forget(SegmentFolder folder) {
+        folders.remove(folder);
+    }
+
+    boolean hasRoom(long moreDiskBytes, long moreHeapBytes) {
+        return segmentHeapBytes() + moreHeapBytes <= heapShareBytes / 8 * 7
+                && (moreDiskBytes == 0 || disk.hasRoom(DiskShare.INDEXES, diskBytes(), moreDiskBytes));
+    }
+
+    long diskBytes() {
+        return folders.stream().mapToLong(SegmentFolder::diskBytes).sum();
+    }
+
+    /** How much of a backlog each index gathers before joining it. Twice as much may wait while a batch is joined. */
+    long batchBytes() {
+        return Math.min(MAX_BATCH_BYTES, Math.max(LEAST_BYTES, spareHeapBytes() / 2 / 3 / Math.max(1, folders.size())));
+    }
+
+    /** Beyond this an index's queue takes no more. Until they are sifted, its runs are the store's own memory too. */
+    long maxQueueBytes() {
+        return Math.max(heapShareBytes / 2, 4 * batchBytes());
+    }
+
+    /** For each of so many threads that make segments for every index at once. */
+    long builderBytes(int threads) {
+        return Math.max(LEAST_BYTES, spareHeapBytes() / 2 / threads / Math.max(1, folders.size()));
+    }
+
+    private long spareHeapBytes() {
+        return heapShareBytes - segmentHeapBytes();
+    }
+
+    private long segmentHeapBytes() {
+        long bytes = 0;
+        for (SegmentFolder folder : folders) {
+            bytes += folder.heapBytes();
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,118 @@
+package tideline.query.index;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.query.Collation;
+import tideline.query.FieldPath;
+import tideline.query.Value;
+import tideline.record.merge.SubsetState;
+
+/**
+ * One record's indexed values, by number. Each is kept as no more than its entries need.
+ *
+ * <pre>
+ * a short scalar   its key, as {@link Collation} writes it
+ * anything else    IRREGULAR | the key of each scalar that it is equal to or has as an element, cut short if long
+ * too many         UNLISTED
+ * </pre>
+ */
+final class IndexedValues implements SubsetState.ValueKeeper {
+    private static final int MAX_SCALARS = 256;
+
+    private final List<FieldPath> paths;
+    private final ByteWriter bytes = new ByteWriter();
+    private int[] starts = new int[16];
+    private int count;
+
+    IndexedValues(List<FieldPath> paths) {
+        this.paths = paths;
+    }
+
+    void clear() {
+        bytes.clear();
+        count = 0;
+    }
+
+    @Override
+    public int keep(int column, byte[] json, int from, int to) {
+        FieldPath path = paths.get(column);
+        boolean isShortScalar = path.names().size() == 1
+                && to - from < IndexEntry.MAX_VALUE_BYTES
+                && Collation.tryWrite(json, from, to, bytes);
+        if (!isShortScalar) {
+            write(path.valuesIn(Arrays.copyOfRange(json, from, to)));
+        }
+        return endValue();
+    }
+
+    /** For a value that is in this form already. Write it here, and then call {@link #endValue}. */
+    ByteWriter bytes() {
+        return bytes;
+    }
+
+    /** Returns its number. */
+    int endValue() {
+        if (count + 2 > starts.length) {
+            starts = Arrays.copyOf(starts, 2 * starts.length);
+        }
+        starts[count + 1] = bytes.size();
+        return count++;
+    }
+
+    int from(int value) {
+        return starts[value];
+    }
+
+    int to(int value) {
+        return starts[value + 1];
+    }
+
+    boolean isRegular(int value) {
+        return bytes.buffer()[from(value)] >= Collation.MISSING;
+    }
+
+    boolean isMissing(int value) {
+        return bytes.buffer()[from(value)] == Collation.MISSING;
+    }
+
+    byte[] toBytes(int value) {
+        return Arrays.copyOfRange(bytes.buffer(), from(value), to(value));
+    }
+
+    /** The keys under which a value is listed, or null if they are too many. */
+    @Nullable
+    List<byte[]> scalarsOf(int value) {
+        if (isRegular(value)) {
+            return List.of(toBytes(value));
+        }
+        var in = new ByteReader(bytes.buffer(), from(value), to(value) - from(value));
+        return in.oneByte() == IndexEntry.UNLISTED ? null : in.list(ByteReader::sized);
+    }
+
+    private void write(List<Value> values) {
+        if (values.size() == 1
+                && values.getFirst() instanceof Value.Scalar(var key)
+                && key.length <= IndexEntry.MAX_VALUE_BYTES) {
+            bytes.raw(key);
+            return;
+        }
+        NavigableSet<byte[]> keys = new TreeSet<>(Collation::compare);
+        for (Value value : values) {
+            for (Value each : value instanceof Value.Array(var elements) ? elements : List.of(value)) {
+                if (each instanceof Value.Scalar(var key) && keys.size() <= MAX_SCALARS) {
+                    keys.add(IndexEntry.shortened(key));
+                }
+            }
+        }
+        if (keys.size() > MAX_SCALARS) {
+            bytes.oneByte(IndexEntry.UNLISTED);
+        } else {
+            bytes.oneByte(IndexEntry.IRREGULAR).list(keys, (key, out) -> out.sized(key));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package tideline.query.index;
+
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ByteReader;
+import tideline.clock.ByteWriter;
+import tideline.query.segment.BlockTableReader;
+import tideline.query.segment.IndexSegment;
+import tideline.query.segment.LiveSegment;
+
+/** Walks one segment's live entries in some ranges of places. In either direction, entries with one place come in order of id. */
+final class SegmentEntries {
+    /**
+     * @param until exclusive
+     * @param afterKey of the entries whose place is {@code from}, leaves out those of records up to this key in the store
+     */
+    record Span(byte[] from, byte[] until, byte @Nullable [] afterKey) {
+        static Span startingWith(byte[] start) {
+            return new Span(start, IndexEntry.endOf(start), null);
+        }
+    }
+
+    private final LiveSegment live;
+    private final Iterator<Span> spans;
+    private final boolean descending;
+    private final BlockTableReader entries;
+    private final BlockTableReader rows;
+
+    /** The entries that are being walked upwards, by number: a whole span, or if descending those with one place. */
+    private int next;
+
+    private int end;
+
+    /** If descending, the span's entries that are still to come. */
+    private int lowest;
+
+    private int top;
+
+    /** @param spans in the order of the walk */
+    SegmentEntries(LiveSegment live, List<Span> spans, boolean descending) {
+        this.live = live;
+        this.spans = spans.iterator();
+        this.descending = descending;
+        this.entries = live.segment().entries();
+        this.rows = live.segment().rows();
+    }
+
+    boolean next() {
+        while (next < end || startStretch()) {
+            entries.moveTo(next++);
+            if (live.isLive(rowNumber())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    IndexSegment segment() {
+        return live.segment();
+    }
+
+    int rowNumber() {
+        return IndexSegment.rowOf(entries);
+    }
+
+    /** Stands on the entry's row. Finding that costs more than all else about an entry. */
+    BlockTableReader row() {
+        rows.moveTo(rowNumber());
+        return rows;
+    }
+
+    List<byte[]> values(int columns) {
+        return IndexEntry.split(entries.key(), columns);
+    }
+
+    /** The column from which on all of the record's values are regular. */
+    int regularFrom() {
+        ByteReader note = entries.value();
+        return note.remaining() == 0 ? 0 : note.oneByte();
+    }
+
+    int comparePlaces(SegmentEntries other) {
+        return Arrays.compareUnsigned(entries.key(), 0, placeSize(), other.entries.key(), 0, other.placeSize());
+    }
+
+    int compareIds(SegmentEntries other) {
+        BlockTableReader mine = row();
+        BlockTableReader theirs = other.row();
+        return Arrays.compareUnsigned(mine.key(), 0, mine.keySize(), theirs.key(), 0, theirs.keySize());
+    }
+
+    private boolean startStretch() {
+        while (top <= lowest) {
+            if (!spans.hasNext()) {
+                return false;
+            }
+            Span span = spans.next();
+            lowest = entries.firstAtOrAfter(startOf(span));
+            top = entries.firstAtOrAfter(span.until());
+        }
+        end = top;
+        next = descending ? firstWithPlaceOf(top - 1) : lowest;
+        top = next;
+        return true;
+    }
+
+    private byte[] startOf(Span span) {
+        return span.afterKey() instanceof byte[] key
+                ? IndexSegment.appendRowNumber(
+                                rows.firstAtOrAfter(Arrays.copyOf(key, key.length + 1)),
+                                new ByteWriter().raw(span.from()))
+                        .toBytes()
+                : span.from();
+    }
+
+    private int firstWithPlaceOf(int entry) {
+        entries.moveTo(entry);
+        return Math.max(lowest, entries.firstAtOrAfter(Arrays.copyOf(entries.key(), placeSize())));
+    }
+
+    private int placeSize() {
+        return entries.keySize() - IndexSegment.ROW_NUMBER_BYTES;
+    }
+}

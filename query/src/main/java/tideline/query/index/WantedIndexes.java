@@ -1,0 +1,38 @@
+package tideline.query.index;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The indexes that could serve a read, best first. A build reads what a scan would, but on several cores and without
+ * merging whole records, so it is over several times sooner, and the read does better to wait for it.
+ */
+public final class WantedIndexes {
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final List<IndexKeeper> keepers;
+    private final Runnable wakeBuilder;
+
+    WantedIndexes(List<IndexKeeper> keepers, Runnable wakeBuilder) {
+        this.keepers = keepers;
+        this.wakeBuilder = wakeBuilder;
+    }
+
+    /** Until one of them is built, or none is being built. */
+    public void await(BooleanSupplier isStillWanted) {
+        while (keepers.stream().noneMatch(keeper -> keeper.index().state().isBuilt()) && isStillWanted.getAsBoolean()) {
+            IndexKeeper best = keepers.stream()
+                    .filter(keeper -> !keeper.isPaused())
+                    .findFirst()
+                    .orElse(null);
+            if (best == null) {
+                return;
+            }
+            best.noteWanted();
+            wakeBuilder.run();
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+    }
+}

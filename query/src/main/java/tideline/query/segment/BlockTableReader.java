@@ -1,0 +1,214 @@
+package tideline.query.segment;
+
+import static tideline.query.segment.BlockTable.BLOCK_ITEMS;
+
+import java.util.Arrays;
+import tideline.clock.ByteReader;
+import tideline.clock.Checksums;
+import tideline.store.run.Words;
+
+/**
+ * Stands on one item of a {@link BlockTable} at a time, and is quickest when it moves forward. Each block is copied out
+ * and checked as it is reached, so a rotten file gives a failure and never a wrong answer. For one thread.
+ */
+public final class BlockTableReader {
+    private static final byte[] NOTHING = {};
+
+    private final IndexSegment segment;
+    private final BlockTable table;
+    private final int commonPrefix;
+    private byte[] block = NOTHING;
+    private int blockNumber = -1;
+    private int item = -1;
+    private byte[] key = NOTHING;
+    private int keySize;
+    private int valueFrom;
+
+    /** Where reading goes on, which between calls is the end of the item's value. */
+    private int at;
+
+    BlockTableReader(IndexSegment segment, BlockTable table) {
+        this.segment = segment;
+        this.table = table;
+        this.commonPrefix = table.commonPrefix();
+    }
+
+    public IndexSegment segment() {
+        return segment;
+    }
+
+    /** The number of the item that it stands on. */
+    public int item() {
+        return item;
+    }
+
+    /** Valid up to {@link #keySize}, and until it moves. */
+    public byte[] key() {
+        return key;
+    }
+
+    public int keySize() {
+        return keySize;
+    }
+
+    public ByteReader value() {
+        return new ByteReader(block, valueFrom, at - valueFrom);
+    }
+
+    /** The array that {@link #value} reads from. */
+    public byte[] valueBytes() {
+        return block;
+    }
+
+    public void moveTo(int target) {
+        if (target < item || target / BLOCK_ITEMS != blockNumber) {
+            startOf(target / BLOCK_ITEMS);
+        }
+        while (item < target) {
+            step();
+        }
+    }
+
+    /** The number of the first item whose key is no lower, or the table's size if there is none. */
+    public int firstAtOrAfter(byte[] wanted) {
+        if (table.size() == 0 || Arrays.compareUnsigned(wanted, table.firstKey()) <= 0) {
+            return 0;
+        }
+        if (Arrays.compareUnsigned(wanted, table.lastKey()) > 0) {
+            return table.size();
+        }
+        if (item >= 0 && compareKeyTo(wanted, 0, wanted.length) > 0) {
+            item = -1;
+        }
+        seek(wanted, 0, wanted.length);
+        return item;
+    }
+
+    /**
+     * Moves on to the first item whose key is no lower, and returns whether it is equal.
+     *
+     * @param wanted no lower than the one before, and within the table's first and last keys
+     */
+    boolean seek(byte[] wanted, int from, int to) {
+        int order = item < 0 ? -1 : compareKeyTo(wanted, from, to);
+        if (order >= 0) {
+            return order == 0;
+        }
+        int found = lastBlockStartingBy(wanted, from, to);
+        if (found != blockNumber || item < 0) {
+            startOf(found);
+        }
+        return scanTo(wanted, from, to);
+    }
+
+    private int lastBlockStartingBy(byte[] wanted, int from, int to) {
+        long[] fences = table.fences();
+        long word = Words.at(wanted, from + commonPrefix, to);
+        int low = item < 0 ? 0 : blockNumber;
+        int high = fences.length - 1;
+        // Most keys of a batch are in the same block as the one before, so the next block is tried first.
+        for (int probe = low + 1; low < high; probe = (low + high + 1) >>> 1) {
+            int order = Long.compareUnsigned(fences[probe], word);
+            if (order == 0) {
+                startOf(probe);
+                order = compareKeyTo(wanted, from, to);
+            }
+            low = order <= 0 ? probe : low;
+            high = order <= 0 ? high : probe - 1;
+        }
+        return low;
+    }
+
+    /**
+     * An item that shares more with the one before than the wanted key does is lower than that key too, so most are
+     * passed over without their keys being put together.
+     */
+    private boolean scanTo(byte[] wanted, int from, int to) {
+        int matched = Arrays.mismatch(key, 0, keySize, wanted, from, to);
+        if (matched < 0) {
+            return true;
+        }
+        int lastInBlock = Math.min(table.size(), (blockNumber + 1) * BLOCK_ITEMS) - 1;
+        while (item < lastInBlock) {
+            int shared = number();
+            int rest = number();
+            int valueSize = number();
+            int restFrom = at;
+            at += rest + valueSize;
+            item++;
+            if (shared > matched) {
+                continue;
+            }
+            int equal = 0;
+            while (equal < rest
+                    && from + shared + equal < to
+                    && block[restFrom + equal] == wanted[from + shared + equal]) {
+                equal++;
+            }
+            matched = shared + equal;
+            boolean isLower = from + matched < to
+                    && (equal == rest || Byte.compareUnsigned(block[restFrom + equal], wanted[from + matched]) < 0);
+            if (!isLower) {
+                makeRoom(shared + rest);
+                System.arraycopy(wanted, from, key, 0, shared);
+                show(shared, restFrom, rest);
+                return equal == rest && from + matched == to;
+            }
+        }
+        startOf(blockNumber + 1);
+        return false;
+    }
+
+    private int compareKeyTo(byte[] other, int from, int to) {
+        return Arrays.compareUnsigned(key, 0, keySize, other, from, to);
+    }
+
+    private void startOf(int number) {
+        if (number != blockNumber) {
+            load(number);
+        }
+        at = 0;
+        item = number * BLOCK_ITEMS - 1;
+        step();
+    }
+
+    private void load(int number) {
+        int start = table.blockStarts()[number];
+        int size = table.blockStarts()[number + 1] - start;
+        block = block.length >= size ? block : new byte[size + size / 4];
+        blockNumber = -1;
+        segment.copy(start, block, size);
+        int end = size - Integer.BYTES;
+        if (new ByteReader(block, end, Integer.BYTES).fixedInt() != Checksums.of(block, 0, end) + start + 1) {
+            throw new IndexFailure(segment);
+        }
+        blockNumber = number;
+    }
+
+    private void step() {
+        int shared = number();
+        int rest = number();
+        int valueSize = number();
+        makeRoom(shared + rest);
+        show(shared, at, rest);
+        at += rest + valueSize;
+        item++;
+    }
+
+    private void show(int shared, int restFrom, int rest) {
+        System.arraycopy(block, restFrom, key, shared, rest);
+        keySize = shared + rest;
+        valueFrom = restFrom + rest;
+    }
+
+    private void makeRoom(int size) {
+        if (key.length < size) {
+            key = Arrays.copyOf(key, 2 * size);
+        }
+    }
+
+    private int number() {
+        int value = block[at++];
+        return value >= 0 ? value : (value & 0x7f) | number() << 7;
+    }
+}
