@@ -224,5 +224,9 @@ The checker replaced these, and no second person has yet judged them, except whe
 | c04ba8c | 456769293 | the four that use the merge model, made stricter | Three held. `interrupted_whole_snapshots` met the delta that it did not expect. |
 | c04ba8c | 456769293, 398655291 | its replacement | held |
 
-**A second reader** judged the replaced checks. Three are sound, and three could not be judged, since their first forms were never committed. Two are less strict than they should be, and are still to be restored:
+**A second reader** judged the replaced checks. Three are sound, and three could not be judged, since their first forms were never committed. Two were less strict than they should be:
 with two abandoned transfers, `between_partitioned_depots` lifts the link's cap before its time limit starts; and `interrupted_whole_snapshots` no longer has a train return while a lease still holds the log.
+
+Both have since been restored. The link stays capped throughout, and the delta has 180 s where it had 90 s capped and then 120 s uncapped. And `return_under_a_live_lease`
+brings a train back to a depot whose log is kept by the lease of an interrupted snapshot, asserts that this is so and that removals in that log have been reclaimed, and holds
+the train to the merge model. With seed 342327319 these two held, as did `interrupted_whole_snapshots` and the scenario with one abandoned transfer.

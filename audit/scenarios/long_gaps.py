@@ -173,10 +173,8 @@ def between_partitioned_depots(trial, abandoned):
         trial.check("compacted", switched, f"no switch: {rover.status()['links']}")
         receives(rover, 700_000)
     move(rover, east)
-    if abandoned == 2:
-        receives(rover, 8_000_000, 90)
-        rover.links[east].heal()
-    trial.check("resumption", rover.shows(last, 120), f"no end at the depot where it stayed: {rover.status()['links']}")
+    # After two, the whole gap crosses the capped link write by write, which by itself takes two minutes.
+    trial.check("resumption", rover.shows(last, 120 if abandoned == 1 else 180), f"no end at the depot where it stayed: {rover.status()['links']}")
     trial.equal("compacted", rover.status()["received"]["compacted"], 2 - abandoned, f"compacted, with {abandoned} abandoned")
     move(rover, west, None)
     trial.check("convergence", rover.shows(mark(west, "west")), "the other depot's writes did not reach the train")
@@ -194,7 +192,7 @@ def compacted_between_partitioned_depots(trial):
     between_partitioned_depots(trial, abandoned=1)
 
 
-@scenario(seconds=170)
+@scenario(seconds=260)
 def twice_abandoned_between_partitioned_depots(trial):
     """After two transfers that came to nothing, a train stays with the delta."""
     between_partitioned_depots(trial, abandoned=2)

@@ -147,6 +147,33 @@ def interrupted_whole_snapshots(trial):
     editors.settle("whole snapshots that were interrupted")
 
 
+@scenario(seconds=130)
+def return_under_a_live_lease(trial):
+    """An interrupted snapshot's lease keeps a depot's log, so a train that has missed reclaimed removals may get a delta."""
+    editors = Wanderers(trial, ballast=5000)
+    messenger, train, _ = editors.trains
+    leasing, other = trial.random.sample(editors.depots, 2)
+    editors.edit(messenger)
+    editors.meet(messenger, leasing)
+    editors.meet(train, leasing)
+    editors.edit(train)
+    editors.forget(messenger)
+    missed = editors.last_tags[editors.depots[0]]
+    trial.check("retention", until(lambda: has_left_the_log(leasing, missed), 90), "the log was not cut")
+    train.links[leasing].heal(200_000)
+    editors.arrives(train, leasing)
+    trial.check("reclaiming", receives(train, 500_000), "no whole snapshot was under way")
+    part(train)
+    editors.meet(train, other)
+    editors.edit(train)
+    editors.forget(messenger)
+    missed = editors.last_tags[editors.depots[0]]
+    kept = leasing.status()["log"]["leases"] > 0 and not has_left_the_log(leasing, missed)
+    trial.check("retention", kept and has_reclaimed(leasing, missed), "no lease kept writes whose removals were reclaimed")
+    editors.meet(train, leasing)
+    editors.settle("a return under a live lease")
+
+
 class Queue:
     """Every replica adds jobs that are never written again, and deletes some of those that it sees."""
 
