@@ -34,15 +34,21 @@
             </configuration>
           </execution>
           <execution>
-            <!-- Otherwise each replica unpacks a copy of its own, shares no pages, and leaves it behind when killed. -->
+            <!-- Otherwise each replica needs a temporary folder to unpack its own copies in, and shares no pages. -->
             <id>native-libraries</id>
             <phase>prepare-package</phase>
             <goals><goal>unpack-dependencies</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
-              <includeArtifactIds>rocksdbjni,netty-tcnative-boringssl-static</includeArtifactIds>
-              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,**/libnetty_tcnative_*.so</includes>
-              <fileMappers><org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/></fileMappers>
+              <includeArtifactIds>rocksdbjni,zstd-jni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,linux/amd64/libzstd*,linux/aarch64/libzstd*,**/libnetty_*.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  <pattern>linux/(\w+)/libzstd.*</pattern>
+                  <replacement>libzstd-jni-$1.so</replacement>
+                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
             </configuration>
           </execution>
         </executions>

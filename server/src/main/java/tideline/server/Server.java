@@ -75,6 +75,7 @@ public final class Server implements AutoCloseable {
 
     /** Returns once the replica has recovered, and answers clients and peers. */
     public static Server start(Config config) throws StartupException {
+        NativeLibraries.load(config.security().tls() != null);
         var resources = new Closer();
         try {
             var server = new Server(config, resources);

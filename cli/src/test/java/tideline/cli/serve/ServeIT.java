@@ -2,8 +2,11 @@ package tideline.cli.serve;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.URI;
@@ -65,13 +68,38 @@ class ServeIT {
         assertEquals(0, second.waitFor());
     }
 
-    private Process serve(Path scratch) throws IOException {
+    /** One that cannot be made stands for one that is read-only or noexec, and unlike those it stops root too. */
+    @Test
+    void aReplicaNeedsNoTemporaryFolder() throws Exception {
+        Process replica = serve(Files.createFile(dir.resolve("file")).resolve("tmp"));
+        String compressible = "{\"text\":\"" + "signal ".repeat(10_000) + "\"}";
+        assertEquals(200, call("PUT", addressOf(replica), compressible));
+
+        replica.toHandle().destroy();
+        String log = new String(replica.getErrorStream().readAllBytes(), UTF_8);
+        assertEquals(0, replica.waitFor(), log);
+        assumeTrue(System.getProperty("os.arch").equals("amd64"), "Netty's transport is shipped only for amd64");
+        assertFalse(log.contains("native library"), log);
+    }
+
+    @Test
+    void aReplicaThatLacksALibraryNeverSaysThatItIsReady() throws Exception {
+        Process replica = serve(dir, "-DZstdNativePath=" + dir.resolve("missing.so"));
+
+        assertNull(replica.inputReader().readLine());
+        String complaint = new String(replica.getErrorStream().readAllBytes(), UTF_8);
+        assertEquals(1, replica.waitFor());
+        assertTrue(complaint.startsWith("tideline: cannot load the native library of zstd"), complaint);
+    }
+
+    private Process serve(Path scratch, String... javaOptions) throws IOException {
         Path config =
                 Files.writeString(dir.resolve("conf"), "http = 127.0.0.1:0\nlisten = 127.0.0.1:0\ninsecure = false\n");
         var command = new ProcessBuilder(LAUNCHER, "serve", "--role", "depot", "--config", config.toString());
         command.environment().put("TIDELINE_NAME", "depot-1");
         command.environment().put("TIDELINE_DATA", dir.resolve("data").toString());
-        command.environment().put("TIDELINE_JAVA_OPTS", "-Djava.io.tmpdir=" + scratch);
+        command.environment()
+                .put("TIDELINE_JAVA_OPTS", "-Djava.io.tmpdir=" + scratch + " " + String.join(" ", javaOptions));
         processes.add(command.start());
         return processes.getLast();
     }
@@ -83,8 +111,12 @@ class ServeIT {
     }
 
     private static int call(String method, String address) throws Exception {
+        return call(method, address, "{}");
+    }
+
+    private static int call(String method, String address, String body) throws Exception {
         var request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/records/c/1"))
-                .method(method, BodyPublishers.ofString("{}"));
+                .method(method, BodyPublishers.ofString(body));
         try (var client = HttpClient.newHttpClient()) {
             return client.send(request.build(), BodyHandlers.discarding()).statusCode();
         }
