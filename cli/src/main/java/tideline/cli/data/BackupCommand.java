@@ -26,7 +26,7 @@ public final class BackupCommand extends DataCommand {
         String state = replica.status().path("state").asText();
         Path partial = Path.of(file + ".partial");
         try {
-            String name = download(replica, partial);
+            String name = download(replica, PrivateFile.create(partial));
             Files.move(partial, file, ATOMIC_MOVE);
             new FileDisk(Objects.requireNonNull(file.toAbsolutePath().getParent())).syncFolder();
             long bytes = Files.size(file);

@@ -30,7 +30,7 @@ public final class ExportCommand extends ReadCommand {
         Path partial = Path.of(file + ".partial");
         try {
             long records;
-            try (Writer lines = Files.newBufferedWriter(partial)) {
+            try (Writer lines = Files.newBufferedWriter(PrivateFile.create(partial))) {
                 records = copy(replica, lines);
             }
             Files.move(partial, file, ATOMIC_MOVE);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,11 @@ class BackupIT {
             var saved = train.api().fingerprint();
             assertTrue(tideline(0, "backup", file, "--url", train.api().url(), "--json")
                     .contains("\"replica\":\"train\""));
+            Path export = dir.resolve("export");
+            tideline(0, "export", export, "--url", train.api().url());
+            for (Path copy : List.of(file, export)) {
+                assertEquals("rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(copy)));
+            }
             assertTrue(tideline(1, "verify", data).contains("in use"));
             notes.write(train.api(), 5, 100);
             String last = train.api()
