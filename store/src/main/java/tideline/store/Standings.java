@@ -90,6 +90,10 @@ public final class Standings {
                     records.stream().map(RecordEdits::key).filter(this::recurs).collect(toSet());
             AtomicLong keptBytes = new AtomicLong();
             forEach(records, record -> {
+                if (record.isWide()) {
+                    record.takeInParts(view.find(record.key()), lineage, writer);
+                    return;
+                }
                 Found found = find(record, view, writer, first.clock());
                 Standing standing = found.standing();
                 record.takeInto(standing);

@@ -151,8 +151,9 @@ class MergeModelTest {
                         .limit(random.nextInt(1, 4))
                         .toList();
                 long highestStamp = log.stream().mapToLong(Write::stamp).max().orElse(0);
-                List<Write> writes =
-                        new Origin(lineage, name, this::stored).prepare(edits, next, highestStamp, random.nextInt(20));
+                List<Write> writes = random.nextBoolean()
+                        ? new Origin(lineage, name, this::stored).prepare(edits, next, highestStamp, random.nextInt(20))
+                        : prepareInParts(edits, highestStamp);
                 next = new Tag(next.clock(), next.tick() + writes.size());
                 for (int i = 0; i < writes.size(); i++) {
                     model.record(
@@ -163,6 +164,17 @@ class MergeModelTest {
                             held);
                     apply(writes.get(i));
                 }
+            }
+
+            /** As for a commit of very many fields, but with a part for every field or two. */
+            private List<Write> prepareInParts(List<Edit> edits, long highestStamp) {
+                return Origin.prepare(
+                        edits,
+                        next,
+                        highestStamp,
+                        random.nextInt(20),
+                        records -> records.forEach(
+                                record -> record.takeInParts(stored(record.key()), lineage, name, random.nextInt(3))));
             }
 
             void takeDelta(Replica source) {

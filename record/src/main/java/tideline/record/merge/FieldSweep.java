@@ -3,6 +3,7 @@ package tideline.record.merge;
 import static java.util.Objects.requireNonNull;
 
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,12 @@ final class FieldSweep {
     private @Nullable Slice floor;
 
     private @Nullable Slice ceiling;
+
+    /** Made when the first window overflows, which most never do. */
+    private @Nullable NavigableSet<Slice> plan;
+
+    private long cellsThatFit;
+    private long maxWindowBytes;
     private long windowBytes;
     private int passes;
 
@@ -29,12 +36,14 @@ final class FieldSweep {
         this.record = record;
         this.isWanted = isWanted;
         this.garbage = garbage;
+        this.maxWindowBytes = record.windowBytes();
     }
 
     /** Null after the last. The claims that the record exists come first, under no name. */
     @Nullable
     FieldEntries next() {
-        if (window.isEmpty() && (passes == 0 || ceiling != null)) {
+        while (window.isEmpty() && (passes == 0 || ceiling != null)) {
+            passes++;
             fillWindow();
         }
         if (window.isEmpty()) {
@@ -52,8 +61,7 @@ final class FieldSweep {
     }
 
     private void fillWindow() {
-        passes++;
-        ceiling = null;
+        ceiling = plan == null ? null : ceiling == null ? plan.ceiling(Slice.NONE) : plan.higher(ceiling);
         windowBytes = 0;
         EntryStream entries = record.entries();
         for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
@@ -61,7 +69,20 @@ final class FieldSweep {
                 case Version version -> addCells(version, entries);
                 case Removal removal -> addRemoval(removal, entries.number());
             }
+            if (plan == null && ceiling != null) {
+                startAgainWithPlan();
+                return;
+            }
         }
+    }
+
+    private void startAgainWithPlan() {
+        window.clear();
+        ceiling = null;
+        long narrowBytes = Math.max(1, maxWindowBytes);
+        maxWindowBytes = record.wideWindowBytes();
+        plan = WindowPlan.ceilings(record, isWanted, Math.max(1, cellsThatFit * maxWindowBytes / narrowBytes));
+        fillWindow();
     }
 
     private void addCells(Version version, EntryStream entries) {
@@ -115,8 +136,9 @@ final class FieldSweep {
     }
 
     private void grow(long bytes) {
+        cellsThatFit += ceiling == null ? 1 : 0;
         windowBytes += bytes;
-        while (windowBytes > record.windowBytes() && window.size() > 1) {
+        while (windowBytes > maxWindowBytes && window.size() > 1) {
             FieldEntries last = requireNonNull(window.pollLastEntry()).getValue();
             windowBytes -= last.heapBytes();
             ceiling = last.name();

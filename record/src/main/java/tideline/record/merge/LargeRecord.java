@@ -1,6 +1,7 @@
 package tideline.record.merge;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tideline.budget.HeapShare;
 import tideline.clock.Horizon;
@@ -25,6 +26,7 @@ public final class LargeRecord implements StoredRecord {
     private final List<EntrySource> sources;
     private final @Nullable Horizon leftOut;
     private final long windowBytes;
+    private final LongSupplier wideWindowBytes;
     private @Nullable RecordTombstones tombstones;
 
     public LargeRecord(List<EntrySource> sources) {
@@ -32,10 +34,17 @@ public final class LargeRecord implements StoredRecord {
     }
 
     public LargeRecord(List<EntrySource> sources, long windowBytes) {
-        this(List.copyOf(sources), null, windowBytes);
+        this(sources, windowBytes, () -> windowBytes);
     }
 
-    private LargeRecord(List<EntrySource> sources, @Nullable Horizon leftOut, long windowBytes) {
+    /** @param wideWindowBytes is asked once a window has proved too small, and may wait for memory. None is held then. */
+    public LargeRecord(List<EntrySource> sources, long windowBytes, LongSupplier wideWindowBytes) {
+        this(List.copyOf(sources), null, windowBytes, wideWindowBytes);
+    }
+
+    private LargeRecord(
+            List<EntrySource> sources, @Nullable Horizon leftOut, long windowBytes, LongSupplier wideWindowBytes) {
+        this.wideWindowBytes = wideWindowBytes;
         this.sources = sources;
         this.leftOut = leftOut;
         this.windowBytes = windowBytes;
@@ -100,7 +109,7 @@ public final class LargeRecord implements StoredRecord {
 
     /** As {@link #reduceQuickly}, for the part that a replica needs if it already holds some writes. */
     public Reduction reduceLacking(Horizon held) {
-        return new LargeRecord(sources, held, windowBytes).reduceQuickly();
+        return new LargeRecord(sources, held, windowBytes, wideWindowBytes).reduceQuickly();
     }
 
     EntryStream entries() {
@@ -116,5 +125,9 @@ public final class LargeRecord implements StoredRecord {
 
     long windowBytes() {
         return windowBytes;
+    }
+
+    long wideWindowBytes() {
+        return wideWindowBytes.getAsLong();
     }
 }

@@ -12,7 +12,6 @@ import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Merge;
-import tideline.record.Replaced;
 import tideline.record.Write;
 
 /** Makes writes of a client's edits. This is the only place that reads before it writes, and only for {@code keep}. */
@@ -36,13 +35,7 @@ public final class Origin {
      * @throws TooMuchToReplaceException if the writes would not fit in memory
      */
     public List<Write> prepare(List<Edit> edits, Tag first, long highestStamp, long wallMillis) {
-        return prepare(
-                edits,
-                first,
-                highestStamp,
-                wallMillis,
-                records -> records.forEach(
-                        record -> record.takeInto(record.standingIn(held.apply(record.key()), lineage, writer))));
+        return prepare(edits, first, highestStamp, wallMillis, records -> records.forEach(this::lookUp));
     }
 
     /**
@@ -60,22 +53,32 @@ public final class Origin {
                 records.computeIfAbsent(edit.key(), key -> new RecordEdits(key, budget));
             }
         }
+        long[] stamps = new long[edits.size()];
         for (int i = 0; i < edits.size(); i++) {
+            stamps[i] = Stamps.next(i == 0 ? highestStamp : stamps[i - 1], wallMillis);
             if (records.get(edits.get(i).key()) instanceof RecordEdits record) {
-                record.add(edits.get(i), new Tag(first.clock(), first.tick() + i));
+                record.add(edits.get(i), new Tag(first.clock(), first.tick() + i), stamps[i]);
             }
         }
         lookUp.accept(List.copyOf(records.values()));
 
         List<Write> writes = new ArrayList<>(edits.size());
-        long stamp = highestStamp;
-        for (Edit edit : edits) {
-            stamp = Stamps.next(stamp, wallMillis);
-            Tag tag = new Tag(first.clock(), first.tick() + writes.size());
-            List<Replaced> replaces =
-                    records.get(edit.key()) instanceof RecordEdits record ? record.nextReplaces() : List.of();
-            writes.add(new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces));
+        for (int i = 0; i < edits.size(); i++) {
+            writes.add(
+                    records.get(edits.get(i).key()) instanceof RecordEdits record
+                            ? record.nextWrite()
+                            : RecordEdits.writeOf(
+                                    edits.get(i), new Tag(first.clock(), first.tick() + i), stamps[i], List.of()));
         }
         return writes;
+    }
+
+    private void lookUp(RecordEdits record) {
+        StoredRecord stored = held.apply(record.key());
+        if (record.isWide()) {
+            record.takeInParts(stored, lineage, writer);
+        } else {
+            record.takeInto(record.standingIn(stored, lineage, writer));
+        }
     }
 }

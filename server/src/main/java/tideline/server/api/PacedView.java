@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.HeapShare;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.merge.EntrySource;
@@ -21,6 +22,11 @@ final class PacedView implements View {
         void requireWanted() throws IOException;
 
         default void pauseIfDue(Runnable beforePausing) throws IOException {}
+
+        /** Returns whether the read may have the wide window until it next pauses, and waits for that if it may. */
+        default boolean awaitWideWindow() throws IOException {
+            return false;
+        }
     }
 
     /** Carries a pace's failure through the view's methods, apart from the store's own failures. */
@@ -39,15 +45,20 @@ final class PacedView implements View {
         }
     }
 
+    /** What each running read may take to merge a large record: see {@link LargeRecord}. */
+    private static final long WINDOW_BYTES = Math.clamp(HeapShare.READERS.bytes() / 15, 2 << 20, 8 << 20);
+
+    /** One read at a time may have this, for a record of so many fields that it takes many windows. */
+    private static final long WIDE_WINDOW_BYTES =
+            Math.max(HeapShare.READERS.bytes() * 2 / 3, Math.min(24 << 20, HeapShare.heapBytes() / 10));
+
     private final View view;
     private final Pace pace;
-    private final long windowBytes;
     private final List<RecordCursor> open = new ArrayList<>();
     private boolean mayPause = true;
 
-    /** Takes over the view. Few reads run at once, so each can have a larger window on a wide record than the store does. */
-    PacedView(View view, Pace pace, long windowBytes) {
-        this.windowBytes = windowBytes;
+    /** Takes over the view. */
+    PacedView(View view, Pace pace) {
         this.view = view;
         this.pace = pace;
     }
@@ -95,8 +106,17 @@ final class PacedView implements View {
                         large.sources().stream()
                                 .<EntrySource>map(InterruptibleSource::new)
                                 .toList(),
-                        windowBytes)
+                        WINDOW_BYTES,
+                        this::wideWindowBytes)
                 : record;
+    }
+
+    private long wideWindowBytes() {
+        try {
+            return mayPause && pace.awaitWideWindow() ? WIDE_WINDOW_BYTES : WINDOW_BYTES;
+        } catch (IOException e) {
+            throw new Interruption(e);
+        }
     }
 
     <T> T withoutPausing(Supplier<T> work) {

@@ -36,8 +36,10 @@ final class ReadScheduler {
     private static final long MAX_BUFFERED_BYTES = 64 << 20;
     private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** A reader may take this much to merge a wide record, and does so in fewer passes the more it has. */
-    private static final long WINDOW_BYTES = Math.min(HeapShare.READERS.bytes(), 30 << 20);
+    /** Enough for a query to find a wide record and then write it, without queueing twice. */
+    private static final int STEPS_PER_WIDE_TURN = 4;
+
+    private static final long SHARE_BYTES_PER_READER = 30 << 20;
 
     /** Long work on a request's text runs on no more threads than this. */
     private static final int MAX_ASIDE = 4;
@@ -74,13 +76,17 @@ final class ReadScheduler {
     private final Semaphore slices;
     private final Semaphore streams = new Semaphore(MAX_STREAMED, true);
     private final Semaphore largeKept = new Semaphore(LARGE_KEPT_BYTES, true);
+
+    /** Takes the place of a slice's permit for a record that will take seconds, so that other reads do not wait for it. */
+    private final Semaphore wideWindow = new Semaphore(1, true);
+
     private final Semaphore aside = new Semaphore(MAX_ASIDE, true);
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("read-", 1).factory());
 
     ReadScheduler(Supplier<View> views, Supplier<View> lastingViews, SpoolSpace spools) {
         int readers = Math.clamp(
-                HeapShare.READERS.bytes() / WINDOW_BYTES,
+                HeapShare.READERS.bytes() / SHARE_BYTES_PER_READER,
                 1,
                 Runtime.getRuntime().availableProcessors());
         this.views = views;
@@ -128,6 +134,7 @@ final class ReadScheduler {
                 read(reading, new PacedViews(lastingViews, new Slicing(request, out)), out);
             } finally {
                 request.release(slices);
+                request.release(wideWindow);
             }
             out.drain();
         } finally {
@@ -195,7 +202,7 @@ final class ReadScheduler {
 
         @Override
         public View paced(View view) {
-            latest = new PacedView(view, pace, WINDOW_BYTES);
+            latest = new PacedView(view, pace);
             return latest;
         }
 
@@ -232,6 +239,7 @@ final class ReadScheduler {
         private long startNanos = System.nanoTime();
         private boolean isSliceOver;
         private boolean hasBegun;
+        private int wideStepsLeft;
 
         Slicing(Request request, SpooledOutput out) {
             this.request = request;
@@ -249,15 +257,28 @@ final class ReadScheduler {
 
         @Override
         public void pauseIfDue(Runnable beforePausing) throws IOException {
-            if (!hasBegun || out.isClientBehind() || (isSliceOver && slices.hasQueuedThreads())) {
+            boolean isTurnOver = wideStepsLeft > 0 ? --wideStepsLeft == 0 : isSliceOver && slices.hasQueuedThreads();
+            if (!hasBegun || out.isClientBehind() || isTurnOver) {
                 beforePausing.run();
                 request.release(slices);
+                request.release(wideWindow);
+                wideStepsLeft = 0;
                 out.drain();
                 request.acquire(slices);
                 startNanos = System.nanoTime();
                 isSliceOver = false;
                 hasBegun = true;
             }
+        }
+
+        @Override
+        public boolean awaitWideWindow() throws IOException {
+            if (wideStepsLeft == 0) {
+                request.release(slices);
+                request.acquire(wideWindow);
+                wideStepsLeft = STEPS_PER_WIDE_TURN;
+            }
+            return true;
         }
     }
 }
