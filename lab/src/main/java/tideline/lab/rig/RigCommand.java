@@ -23,6 +23,7 @@ import tideline.lab.extremes.ExtremesCommand;
 import tideline.lab.fleet.Folders;
 import tideline.lab.fleet.Ports;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.flood.FloodCommand;
 import tideline.lab.rig.history.Entry.Run;
 import tideline.lab.rig.history.History;
 import tideline.lab.rig.host.Host;
@@ -37,7 +38,7 @@ import tideline.server.certs.Authority;
 @Command(
         name = "rig",
         mixinStandardHelpOptions = true,
-        subcommands = {ReportCommand.class, ExtremesCommand.class},
+        subcommands = {ReportCommand.class, ExtremesCommand.class, FloodCommand.class},
         description = {
             "Runs a scenario of load and faults on real processes, and checks the five promises.",
             "On several machines, run it on each with --hosts, --index and --start, gather the records, and run 'rig report' on them."

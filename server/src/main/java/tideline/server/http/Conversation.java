@@ -109,7 +109,8 @@ final class Conversation implements Runnable {
         } finally {
             request.releaseBody();
         }
-        boolean keepOpen = answer(head, response, request.leavesConnectionUsable());
+        // A client that always has another request ready is never idle, and would keep newcomers out for ever.
+        boolean keepOpen = answer(head, response, request.leavesConnectionUsable() && !permits.isConnectionWanted());
         permits.releaseAll();
         idleSinceNanos = System.nanoTime();
         request.skipRest();

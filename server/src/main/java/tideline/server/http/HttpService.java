@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Speaks HTTP/1.1 on the channels that it is given, within bounded memory.
  *
  * <p>At the bound on connections, those that have been idle longest make room, so that holding sockets open locks
- * nobody out. If all are busy, newcomers wait in the kernel's backlog.
+ * nobody out. If all are busy, newcomers wait in the kernel's backlog, and each connection ends with its answer.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
 public final class HttpService {

@@ -44,7 +44,8 @@ final class Permits {
     }
 
     boolean areWanted() {
-        return !held.isEmpty() && held.keySet().stream().anyMatch(Semaphore::hasQueuedThreads);
+        return isConnectionWanted()
+                || (!held.isEmpty() && held.keySet().stream().anyMatch(Semaphore::hasQueuedThreads));
     }
 
     boolean isConnectionWanted() {

@@ -210,6 +210,38 @@ class HttpServiceTest implements Handler {
     }
 
     @Test
+    void sendersThatStallOnEveryConnectionGiveWayToANewcomer() throws Exception {
+        for (int i = 0; i <= MAX_CONNECTIONS; i++) {
+            send(put("stalled", 1, 0));
+        }
+        eventually("all are in", () -> service.connectionCount() > MAX_CONNECTIONS);
+        assertTrue(finish(send(put("newcomer", 0, 0))).endsWith("<newcomer 0>"));
+    }
+
+    @Test
+    void clientsThatAreNeverIdleGiveWayToANewcomer() throws Exception {
+        byte[] more = put("busy", 0, 0).repeat(100).getBytes(ISO_8859_1);
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Long>> readers = new ArrayList<>();
+            for (int i = 0; i <= MAX_CONNECTIONS; i++) {
+                Socket busy = send("");
+                readers.add(threads.submit(() -> busy.getInputStream().transferTo(OutputStream.nullOutputStream())));
+                threads.submit(() -> {
+                    while (true) {
+                        busy.getOutputStream().write(more);
+                    }
+                });
+            }
+            try {
+                eventually("one is hung up on", () -> readers.stream().anyMatch(Future::isDone));
+                assertTrue(finish(send(put("newcomer", 0, 0))).endsWith("<newcomer 0>"));
+            } finally {
+                threads.shutdownNow();
+            }
+        }
+    }
+
+    @Test
     void aReaderThatStallsHoldsUpItsAnswerAndNotMemory() throws Exception {
         Socket stalled = send(put("endless", 0, 0));
         eventually("the answer stops growing", () -> {
