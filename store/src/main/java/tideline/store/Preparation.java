@@ -22,7 +22,8 @@ final class Preparation implements AutoCloseable {
 
     Preparation(Path folder, Lineage lineage, Tiers tiers, PreparationPolicy policy, StoreHost host, long wallMillis) {
         this.host = host;
-        preparer = new SnapshotPreparer(folder, lineage, new Source(tiers), policy, host, wallMillis, this::request);
+        preparer = new SnapshotPreparer(
+                folder, lineage, new Source(tiers, folder), policy, host, wallMillis, this::request);
     }
 
     Preparation start() {
@@ -57,7 +58,7 @@ final class Preparation implements AutoCloseable {
         preparer.close();
     }
 
-    private record Source(Tiers tiers) implements PreparationSource {
+    private record Source(Tiers tiers, Path folder) implements PreparationSource {
         @Override
         public ClockMap flushed() {
             return tiers.contents().disk().flushed().map();
@@ -81,6 +82,11 @@ final class Preparation implements AutoCloseable {
         @Override
         public long appliedBytes() {
             return tiers.appliedBytes();
+        }
+
+        @Override
+        public long freeBytes() {
+            return folder.resolveSibling(".").toFile().getUsableSpace();
         }
 
         @Override

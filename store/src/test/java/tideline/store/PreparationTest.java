@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.put;
 
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tideline.budget.DiskShare;
 import tideline.clock.ClockMap;
 import tideline.store.prepared.FlushSpool;
 import tideline.store.prepared.PreparationPolicy;
@@ -30,6 +32,7 @@ class PreparationTest {
     private static final String VALUE = '"' + "x".repeat(1_000) + '"';
 
     private TestReplica depot;
+    private long freeBytes = 100L << 30;
 
     @BeforeEach
     void open(@TempDir Path root) {
@@ -78,6 +81,32 @@ class PreparationTest {
         assertEquals(isExpected, Files.exists(folder.resolve("pages")), why);
     }
 
+    @Test
+    void pagesAreDiscardedBeforeTheDiskIsFull() {
+        Path folder = depot.folder.resolve("prepared");
+        PreparationPolicy policy = new PreparationPolicy(RETENTION, 1, 1, 1 << 20, 1 << 20, false);
+        long wallMillis = Duration.ofHours(7).toMillis();
+        try (SnapshotPreparer preparer = new SnapshotPreparer(
+                folder, depot.lineage, new Pretence(20L << 30), policy, new SystemHost(), 0, () -> {})) {
+            depot.write(
+                    IntStream.range(0, 200)
+                            .mapToObj(i -> put("r" + i % 10, "n", VALUE))
+                            .toList(),
+                    0);
+            depot.store.flush();
+            preparer.advance(wallMillis);
+            File pages = folder.resolve("pages").toFile();
+
+            freeBytes = DiskShare.PREPARED_SNAPSHOTS.keepFreeBytes();
+            preparer.advance(wallMillis);
+            assertTrue(pages.list().length > 0);
+
+            freeBytes--;
+            preparer.advance(wallMillis);
+            assertEquals(0, pages.list().length);
+        }
+    }
+
     /** The depot's store, passed off as one of another size. */
     private final class Pretence implements PreparationSource {
         private final long storedBytes;
@@ -105,6 +134,11 @@ class PreparationTest {
         @Override
         public long appliedBytes() {
             return (long) depot.log.size() * VALUE.length();
+        }
+
+        @Override
+        public long freeBytes() {
+            return freeBytes;
         }
 
         @Override

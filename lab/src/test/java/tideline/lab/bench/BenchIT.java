@@ -27,7 +27,9 @@ class BenchIT {
         assertEquals(0, report.path("snapshots").asInt(-1));
         assertEquals(0, report.path("compacted").asInt(-1));
         assertTrue(report.path("records_modelled").asInt() > 100);
-        assertTrue(report.path("link_bytes_per_write").asDouble() > 5);
+        // It was 10.3 when this bound was set.
+        double bytesPerWrite = report.path("link_bytes_per_write").asDouble();
+        assertTrue(bytesPerWrite > 5 && bytesPerWrite < 13, bytesPerWrite + " bytes a write");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,26 @@ class DiskFaultsIT {
             notes.write(depot.api(), 50, 2_000);
             assertEquals(0, depot.stop());
             depot.start();
+            notes.assertAllOn(depot.api());
+        }
+    }
+
+    @Test
+    void preparedSnapshotsGiveWayBeforeAnyWriteIsRefused() throws Exception {
+        try (var disk = Mount.tmpfs(dir.resolve("disk"), "128m");
+                var depot = new ReplicaProcess(ReplicaSpec.loopback("depot", Role.DEPOT, disk.path())
+                        .withJavaOptions("-Xmx256m", "-Dtideline.prepareEagerly=true"))) {
+            depot.start();
+            File pages = disk.path().resolve("store/prepared/pages").toFile();
+            notes.write(depot.api(), 60, 100_000);
+            while (pages.list() == null || pages.list().length == 0) {
+                Thread.sleep(20);
+            }
+            disk.fill();
+
+            writeUntilRefused(depot.api());
+
+            assertEquals(List.of(), List.of(pages.list()));
             notes.assertAllOn(depot.api());
         }
     }

@@ -2,6 +2,7 @@ package tideline.server.http;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.budget.DiskBudget;
+import tideline.budget.DiskShare;
 
 class SpoolTest {
     private static final int MEMORY_BYTES = 100_000;
@@ -44,5 +47,27 @@ class SpoolTest {
         assertArrayEquals(taken.toByteArray(), given.toByteArray(), "seed " + seed);
         assertTrue(space.takeMemory(MEMORY_BYTES) && space.takeDisk(DISK_BYTES));
         assertFalse(space.takeMemory(1) || space.takeDisk(1));
+    }
+
+    @Test
+    void itNeverTakesTheLastOfTheDisk(@TempDir Path folder) {
+        DiskShare share = DiskShare.ANSWER_SPOOLS;
+        long[] freeBytes = {share.keepFreeBytes()};
+        try (var spool = new Spool(new SpoolSpace(folder, 0, new DiskBudget(1L << 40, () -> freeBytes[0]), share))) {
+            assertFalse(spool.offer(new byte[Spool.PIECE_BYTES]));
+            freeBytes[0] += 1 << 20;
+            assertTrue(spool.offer(new byte[Spool.PIECE_BYTES]));
+        }
+    }
+
+    @Test
+    void oneThatHasGivenWayFailsAndDoesNotEndShort(@TempDir Path folder) {
+        SpoolSpace space = Spaces.of(folder, 0, DISK_BYTES);
+        try (var spool = new Spool(space)) {
+            assertTrue(spool.offer(new byte[Spool.PIECE_BYTES]));
+            assertTrue(space.giveWay());
+            assertFalse(space.giveWay());
+            assertThrows(IOException.class, spool::poll);
+        }
     }
 }

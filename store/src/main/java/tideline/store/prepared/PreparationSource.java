@@ -21,4 +21,7 @@ public interface PreparationSource {
 
     /** Roughly what the store takes on disk. */
     long storedBytes();
+
+    /** The room that is left on the disk. */
+    long freeBytes();
 }

@@ -199,7 +199,7 @@ public final class SnapshotPreparer implements AutoCloseable {
         }
         Estimate surviving = sampleWithinLimit(rows);
         return policy.isEnoughOverwritten(checkpoints, surviving, false)
-                && policy.hasRoomToStart(freeBytes(), surviving);
+                && policy.hasRoomToStart(store.freeBytes(), surviving);
     }
 
     private boolean isSampleDue() {
@@ -229,7 +229,7 @@ public final class SnapshotPreparer implements AutoCloseable {
         if (!policy.isWithinShare(heldBytes(), Folders.create(folder).toFile().getTotalSpace())) {
             return Optional.of("they take too much of the disk");
         }
-        return policy.hasRoomToGoOn(freeBytes()) ? Optional.empty() : Optional.of("the disk is nearly full");
+        return policy.hasRoomToGoOn(store.freeBytes()) ? Optional.empty() : Optional.of("the disk is nearly full");
     }
 
     private void discard(String reason) {
@@ -266,9 +266,5 @@ public final class SnapshotPreparer implements AutoCloseable {
 
     private long heldBytes() {
         return published.fileBytes() + spool.sizeBytes();
-    }
-
-    private long freeBytes() {
-        return Folders.create(folder).toFile().getUsableSpace();
     }
 }
