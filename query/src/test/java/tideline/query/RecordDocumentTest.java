@@ -41,7 +41,7 @@ class RecordDocumentTest {
                         .toList());
         Query query = query("{" + all + ",\"other\":{\"$exists\":false}}");
 
-        assertTrue(query.selector().matches(Document.of(record(body), query.fieldsRead())));
+        assertTrue(query.selector().matches(new RecordDocument(record(body), query.fieldsRead(), () -> {})));
     }
 
     private static Query query(String selector) {
