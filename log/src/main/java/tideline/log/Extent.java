@@ -18,4 +18,8 @@ public record Extent(
         long end,
         long raisedAt,
         long sizeBytes,
-        long oldestArrivalMillis) {}
+        long oldestArrivalMillis) {
+    public double bytesPerWrite() {
+        return (double) sizeBytes / Math.max(1, end - start);
+    }
+}

@@ -109,7 +109,13 @@ public final class Server implements AutoCloseable {
         StoredReplica stored = resources.add(StoredReplica.open(
                 config,
                 folder,
-                new Host(loop, links, guard.revocations(), random, event -> LOG.info("{}", event.describe()))));
+                new Host(
+                        loop,
+                        new ProcessorUse(),
+                        links,
+                        guard.revocations(),
+                        random,
+                        event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
         onlyInQuarantine = stored.onlyInQuarantine();
         DiskBudget disk = DiskBudget.of(config.data());

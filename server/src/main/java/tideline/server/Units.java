@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 public final class Units {
     private static final Pattern DURATION_PART = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m|h|d)");
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,18}(?:\\.[0-9]{1,9})?) ?(?:([KMGT])I?)?B?");
+    private static final Pattern RATE = Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,3})?) ?([KMG])BIT(?:/S)?");
     private static final Map<String, Long> MILLIS =
             Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
@@ -31,6 +32,20 @@ public final class Units {
             at = part.end();
         } while (at < text.length());
         return total;
+    }
+
+    /** Parses {@code 500Mbit}, {@code 1.5Gbit} and the like, in powers of 1,000 as links are sold. */
+    public static long bytesPerSecond(String text) {
+        Matcher rate = RATE.matcher(text.toUpperCase(Locale.ROOT));
+        long bits = rate.matches()
+                ? new BigDecimal(rate.group(1))
+                        .scaleByPowerOfTen(3 * ("KMG".indexOf(rate.group(2)) + 1))
+                        .longValue()
+                : 0;
+        if (bits < Byte.SIZE) {
+            throw new IllegalArgumentException("not a rate; write it like 500Mbit or 1Gbit");
+        }
+        return bits / Byte.SIZE;
     }
 
     /** Parses {@code 512M}, {@code 64G} and the like, in powers of 1,024. */

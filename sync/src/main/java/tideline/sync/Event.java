@@ -47,8 +47,8 @@ public sealed interface Event {
     /** Removals older than this will be dropped. */
     record Reclaimed(long ageMillis) implements Event {}
 
-    /** A busy depot sent this train on to another. */
-    record SentOn(String peer) implements Event {}
+    /** This train leaves one depot's queue for another depot. */
+    record SentOn(String peer, String sooner) implements Event {}
 
     /** This train now gets the fleet's writes from a neighbour, or if that is null, no longer does. */
     record Following(@Nullable String neighbour, String reason) implements Event {}
@@ -102,7 +102,8 @@ public sealed interface Event {
             case SnapshotJoined() -> "that snapshot was whole: this replica was behind by more than --reclaim-after";
             case TransferDiscarded(var cause) -> "a half-received snapshot was thrown away: " + cause.reason();
             case Reclaimed(var millis) -> "reclaiming the removals of more than %d s ago".formatted(millis / 1000);
-            case SentOn(var peer) -> peer + " is busy, so trying another depot";
+            case SentOn(var peer, var sooner) ->
+                "moving from the queue at %s to %s, which has room sooner".formatted(peer, sooner);
             case Following(var neighbour, var reason) ->
                 "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
             case StateChanged(var state) -> "state is " + state;

@@ -193,6 +193,7 @@ public final class Replica {
                         source.leases().all().size()),
                 reclaimer.describe(),
                 scrubber.describe(),
+                context.isDepot() ? source.scheduler().describe() : null,
                 links.describe(),
                 links.describeAbsent());
     }

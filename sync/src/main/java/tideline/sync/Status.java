@@ -14,6 +14,7 @@ import tideline.record.Key;
  * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
  * @param linkVersion the newest version of the protocol that it speaks
  * @param minPeerVersion the oldest that it serves
+ * @param uplink null on a train
  * @param absent on a depot, peers that have been linked since the process started, and are not now
  */
 public record Status(
@@ -34,6 +35,7 @@ public record Status(
         LogSize log,
         Reclaiming reclaiming,
         Scrub scrub,
+        @Nullable Uplink uplink,
         List<Link> links,
         List<Absent> absent) {
 
@@ -58,6 +60,23 @@ public record Status(
             @Nullable Long afterSeconds,
             long overdueSeconds,
             @Nullable String heldBackBy) {}
+
+    /**
+     * A depot's own link, which all its peers share.
+     *
+     * @param statedBytesPerSecond as the operator gave it, if at all
+     * @param bytesPerSecond all that it has sent in the last few seconds
+     * @param backlogs in the order in which they are served
+     */
+    public record Uplink(@Nullable Long statedBytesPerSecond, long bytesPerSecond, List<Backlog> backlogs) {}
+
+    /** @param queuePlace from 1, or null if it is being sent */
+    public record Backlog(
+            String peer,
+            long bytesLeft,
+            long bytesPerSecond,
+            @Nullable Integer queuePlace,
+            @Nullable Long startsInSeconds) {}
 
     public record LogSize(long writes, long bytes, long oldestAgeSeconds, int leases) {}
 
@@ -95,6 +114,7 @@ public record Status(
      * @param streaming false for a link that is only standing by
      * @param verdict the last that the peer gave this replica
      * @param method how the missing writes are coming, and {@code methodReason} why, in words
+     * @param queuePlace from 1, while the peer holds this replica's backlog back for others'
      * @param peerFollows the neighbour that the peer gets its writes from, if it is such a train
      * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
      * @param clockSkewMillis how far the peer's wall clock is ahead of this one
@@ -112,6 +132,8 @@ public record Status(
             @Nullable String methodReason,
             long missingWrites,
             @Nullable Long etaSeconds,
+            @Nullable Integer queuePlace,
+            @Nullable Long startsInSeconds,
             @Nullable String peerVerdict,
             @Nullable CatchUpMethod peerMethod,
             long peerMissingWrites,
@@ -125,8 +147,8 @@ public record Status(
 
         public static Link down(String peer, @Nullable String reason) {
             return new Link(
-                    peer, null, false, null, false, null, null, null, null, 0, null, null, null, 0, null, 0, null, null,
-                    0, 0, reason);
+                    peer, null, false, null, false, null, null, null, null, 0, null, null, null, null, null, 0, null, 0,
+                    null, null, 0, 0, reason);
         }
     }
 

@@ -3,11 +3,10 @@ package tideline.sync;
 /**
  * The sizes at which a replica changes its behaviour. The simulator shrinks them, to reach every path with few writes.
  *
- * @param liveWrites a stream that is further than this from the end of the log is a backlog, and must be admitted
+ * @param liveWrites a stream that is further than this from the end of the log is a backlog, which a depot schedules
  * @param readBytes how much of the log goes into one message
  * @param minWindowBytes how much may be unconfirmed on the slowest link
- * @param deltaSlots how many backlogs are sent at once
- * @param snapshotSlots how many snapshots are sent at once
+ * @param uplinkBytesPerSecond the most that a depot sends over all its links together, or 0 if nobody has said
  * @param exactStreams with more trains than this, a depot stops cutting each train's own writes out of shared blocks
  * @param fanOut a depot's children in the tree
  * @param longestDeltaMillis a delta that the link would take longer than this to carry may be compacted
@@ -17,24 +16,34 @@ public record Tuning(
         long liveWrites,
         int readBytes,
         int minWindowBytes,
-        int deltaSlots,
-        int snapshotSlots,
+        long uplinkBytesPerSecond,
         int exactStreams,
         int fanOut,
         long longestDeltaMillis,
         long scrubBytesPerSecond) {
-    public static final Tuning DEFAULT = new Tuning(100_000, 1 << 20, 256 << 10, 48, 16, 8, 4, 45_000, 2 << 20);
+    public static final Tuning DEFAULT = new Tuning(100_000, 1 << 20, 256 << 10, 0, 8, 4, 45_000, 2 << 20);
 
     public Tuning withLongestDelta(long millis) {
         return new Tuning(
                 liveWrites,
                 readBytes,
                 minWindowBytes,
-                deltaSlots,
-                snapshotSlots,
+                uplinkBytesPerSecond,
                 exactStreams,
                 fanOut,
                 millis,
+                scrubBytesPerSecond);
+    }
+
+    public Tuning withUplink(long bytesPerSecond) {
+        return new Tuning(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                bytesPerSecond,
+                exactStreams,
+                fanOut,
+                longestDeltaMillis,
                 scrubBytesPerSecond);
     }
 
@@ -43,8 +52,7 @@ public record Tuning(
                 liveWrites,
                 readBytes,
                 minWindowBytes,
-                deltaSlots,
-                snapshotSlots,
+                uplinkBytesPerSecond,
                 exactStreams,
                 fanOut,
                 longestDeltaMillis,

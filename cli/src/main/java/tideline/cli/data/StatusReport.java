@@ -34,6 +34,15 @@ final class StatusReport {
                 .max(comparingLong(link -> number(link, "missing_writes")))
                 .ifPresent(link ->
                         lines.add(line("coming as", text(link, "method") + ": " + text(link, "method_reason"))));
+        links.stream()
+                .filter(link -> link.hasNonNull("queue_place"))
+                .forEach(link -> lines.add(line(
+                        "waiting",
+                        "number %d in the queue at %s, starts in about %s"
+                                .formatted(
+                                        number(link, "queue_place"),
+                                        text(link, "peer"),
+                                        Text.duration(number(link, "starts_in_seconds"))))));
         long toSend = Math.max(number(status, "unsent_writes"), largest(links, "peer_missing_writes"));
         lines.add(backlog("to send", toSend, largest(links, "peer_eta_seconds")));
         lines.add(line("not yet safe", writes(number(status, "unsent_writes")) + " of its own that no peer has"));

@@ -97,6 +97,13 @@ public final class ServeCommand implements Callable<Integer> {
     @Nullable
     CatchUpMode catchUp;
 
+    @Option(
+            names = "--uplink",
+            paramLabel = "RATE",
+            description = "The most that a depot sends over all its links, such as 500Mbit (default: it finds out).")
+    @Nullable
+    String uplink;
+
     @Option(names = "--scrub-rate", paramLabel = "SIZE", description = "Read each second to find rot (default: 2M).")
     String scrubRate = "2M";
 
@@ -206,7 +213,9 @@ public final class ServeCommand implements Callable<Integer> {
                         reclaimAfter == null
                                 ? Settings.NEVER
                                 : period("--reclaim-after", reclaimAfter).toMillis())
-                .withTuning(Tuning.DEFAULT.withScrubRate(parse("--scrub-rate", scrubRate, Units::bytes)));
+                .withTuning(Tuning.DEFAULT
+                        .withScrubRate(parse("--scrub-rate", scrubRate, Units::bytes))
+                        .withUplink(uplink == null ? 0 : parse("--uplink", uplink, Units::bytesPerSecond)));
     }
 
     private List<String> neighbours() {

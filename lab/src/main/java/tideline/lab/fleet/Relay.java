@@ -16,7 +16,7 @@ final class Relay {
     private static final int DIAL_TIMEOUT_MILLIS = 10_000;
 
     /** The kernel would otherwise take megabytes of each connection ahead of the bottleneck, which no router does. */
-    private static final int SHARED_BUFFER_BYTES = 128 << 10;
+    private static final int SHARED_BUFFER_BYTES = 512 << 10;
 
     private interface Task {
         void run() throws IOException, InterruptedException;

@@ -56,6 +56,11 @@ public final class RigCommand implements Callable<Integer> {
 
         @Option(names = "--first-port", description = "Replicas take two ports each from here (default: 12000).")
         int firstPort = 12_000;
+
+        @Option(
+                names = "--depots-alone",
+                description = "Puts no train on a depot's host, whose link can then be capped.")
+        boolean depotsAlone;
     }
 
     @Parameters(paramLabel = "SCENARIO", arity = "0..1", description = "A file such as those in scenarios/.")
@@ -129,7 +134,7 @@ public final class RigCommand implements Callable<Integer> {
         int firstPort = Ports.freeBlock(2 * scenario.layout().replicas().size());
         try (Host host = new Host(
                 scenario,
-                new Placement(List.of("127.0.0.1"), 0, firstPort, folder, releases(scenario), authority()),
+                new Placement(List.of("127.0.0.1"), 0, firstPort, false, folder, releases(scenario), authority()),
                 out,
                 console)) {
             host.runAlone(run);
@@ -145,8 +150,14 @@ public final class RigCommand implements Callable<Integer> {
 
     private int runShare(Scenario scenario, LongFunction<Run> run, Path folder, Shared shared)
             throws IOException, InterruptedException, GeneralSecurityException {
-        Placement placement =
-                new Placement(shared.hosts, shared.index, shared.firstPort, folder, releases(scenario), authority());
+        Placement placement = new Placement(
+                shared.hosts,
+                shared.index,
+                shared.firstPort,
+                shared.depotsAlone,
+                folder,
+                releases(scenario),
+                authority());
         try (Host host = new Host(scenario, placement, out, console)) {
             host.runWithOthers(run.apply(shared.startEpochSeconds * 1000));
         }

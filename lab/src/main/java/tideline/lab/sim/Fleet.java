@@ -43,6 +43,7 @@ final class Fleet {
     private boolean preparesSnapshots;
     private @Nullable Path storesFolder;
     private int stores;
+    private int[] batchLimitsBytes = {200, 1 << 20};
     private boolean narrating;
     private Tuning tuning = Tuning.DEFAULT;
     private int linkVersion = Versions.NEWEST;
@@ -98,6 +99,15 @@ final class Fleet {
         return storesFolder == null
                 ? new StoreImage.Blank()
                 : new StoreImage.InFolder(storesFolder.resolve("store-" + stores++));
+    }
+
+    /** How much the stores of the processes that start from now on apply at once. Otherwise each draws its own. */
+    void limitBatches(int bytes) {
+        batchLimitsBytes = new int[] {bytes};
+    }
+
+    int drawBatchLimitBytes() {
+        return batchLimitsBytes[random.nextInt(batchLimitsBytes.length)];
     }
 
     boolean preparesSnapshots() {

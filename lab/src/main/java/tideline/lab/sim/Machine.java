@@ -16,9 +16,10 @@ import tideline.sync.Settings;
 import tideline.sync.State;
 import tideline.sync.Status;
 import tideline.sync.host.Lane;
+import tideline.sync.host.Processors;
 
 /** A computer with a disk and a wall clock, on which one replica's processes live and die. */
-final class Machine implements VirtualLoop.Hardware {
+final class Machine implements VirtualLoop.Hardware, Processors {
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final int LONGEST_RESTART_MILLIS = 3000;
 
@@ -32,6 +33,8 @@ final class Machine implements VirtualLoop.Hardware {
     private DiskImage image = DiskImage.blank();
     private @Nullable ReplicaProcess process;
     private long wallSkewMillis;
+    private int applyMillis;
+    private long usedMillis;
     private boolean syncMayFail;
     private boolean diskIsLimited;
     private long diskLimitedUntilMillis = -1;
@@ -142,6 +145,11 @@ final class Machine implements VirtualLoop.Hardware {
         slowestMillis[lane.ordinal()] = upToMillis;
     }
 
+    /** From now on each batch of remote writes keeps its one core busy for this long. */
+    void weakenCore(int millisForABatch) {
+        applyMillis = millisForABatch;
+    }
+
     /** Ends every fault but a wrong wall clock. */
     void repair() {
         freeDisk();
@@ -157,7 +165,21 @@ final class Machine implements VirtualLoop.Hardware {
     }
 
     @Override
+    public int count() {
+        return 1;
+    }
+
+    @Override
+    public long usedMillis() {
+        return usedMillis;
+    }
+
+    @Override
     public long laneDelayMillis(Lane lane) {
+        if (lane == Lane.APPLY && applyMillis > 0) {
+            usedMillis += applyMillis;
+            return applyMillis;
+        }
         int slowest = slowestMillis[lane.ordinal()];
         return random.nextInt(
                 slowest > 0 ? slowest : random.nextInt(20) == 0 ? VirtualLoop.LONGEST_USUAL_DELAY_MILLIS : 5);

@@ -29,7 +29,7 @@ final class RandomRun {
     private final RandomGenerator random;
     private final boolean logsAreRoomy;
 
-    /** Many trains, which all prefer the same depot, and one slot for them. */
+    /** Many trains, which all prefer the same depot, whose own link is narrow while the faults last. */
     private final boolean isCrowded;
 
     /** Halfway through an upgrade: some replicas speak only the oldest version of the protocol. */
@@ -59,9 +59,15 @@ final class RandomRun {
 
     private void run() {
         buildFleet();
+        if (isCrowded) {
+            fleet.network().share(List.of(fleet.at("depot-1")), oneOf(1, 2, 5), oneOf(20, 500));
+        }
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> !fault.needsShippedStore())
-                .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
+                .filter(fault -> fault == Fault.TUNNEL
+                        || fault == Fault.RESET_CONNECTION
+                        || (isCrowded && fault == Fault.STORM)
+                        || random.nextInt(5) < 2)
                 .toList();
         new FaultsUnderLoad(fleet).run(faults);
     }
@@ -73,8 +79,7 @@ final class RandomRun {
                 oneOf(2, 20, 1000),
                 readBytes,
                 oneOf(64, 1 << 16),
-                isCrowded ? 1 : oneOf(1, 8),
-                isCrowded ? 1 : oneOf(1, 8),
+                oneOf(0, 0, 0, 50_000),
                 oneOf(0, 8),
                 oneOf(1, 2, 4),
                 oneOf(0, 0, 45_000),

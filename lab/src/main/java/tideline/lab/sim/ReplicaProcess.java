@@ -18,8 +18,6 @@ import tideline.sync.host.Revocations;
 
 /** One run of a replica, from its start to its death: the shipped code, wired to a simulated machine and audited. */
 final class ReplicaProcess {
-    private static final int[] BATCH_LIMITS_BYTES = {200, 1 << 20};
-
     private final Fleet fleet;
     private final Machine machine;
     private final DiskImage atStart;
@@ -56,6 +54,7 @@ final class ReplicaProcess {
         storageAudit = new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held());
         Host host = new Host(
                 loop,
+                machine,
                 this::dial,
                 Revocations.NONE,
                 new SplittableRandom(fleet.random().nextLong()),
@@ -137,7 +136,7 @@ final class ReplicaProcess {
     }
 
     private MemoryStore inMemory(Contents flushed) {
-        int batchLimitBytes = BATCH_LIMITS_BYTES[fleet.random().nextInt(BATCH_LIMITS_BYTES.length)];
+        int batchLimitBytes = fleet.drawBatchLimitBytes();
         return new MemoryStore(fleet.ledger(), lineage, flushed, batchLimitBytes, this::touchDisk);
     }
 

@@ -39,7 +39,7 @@ class CompactionTest extends Script {
     @BeforeEach
     void keepLogsForLong() {
         fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
-        fleet.tune(new Tuning(10, 500, 500, 1, 1, 8, 2, 10_000, 0));
+        fleet.tune(new Tuning(10, 500, 500, 0, 8, 2, 10_000, 0));
     }
 
     @RepeatedTest(SEEDS)
@@ -97,6 +97,49 @@ class CompactionTest extends Script {
         returnOver(Route.FAST);
         assertEveryWriteArrives();
         assertTrue(fleet.nowMillis() - startedMillis > 60_000);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aGapThatTheTrainsOwnCoresAreTooSlowForComesCompacted() {
+        fleet.limitBatches(200);
+        leave();
+        missRewrites();
+        train.weakenCore(400);
+
+        returnOver(Route.FAST);
+
+        runUntilCaughtUp(train);
+        assertEquals(1, received().compacted());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aScanForOneTrainIsNotHeldUpByAScanForAnotherThatTheLogCanServe() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        missRewrites();
+        Machine first = fleet.addTrain("train-2", "depot-1");
+        runUntilCaughtUp(first);
+        Runnable exit = fleet.network().isolate(first);
+        fleet.runFor(ofSeconds(11));
+        miss(write -> "r" + write % RECORDS, GAP_WRITES / 2);
+        fleet.network().setRoute(depot, first, RADIO);
+        exit.run();
+        runUntilReceived(first, 1, Message.PlanChosen.class::isInstance);
+        depot.slowDown(Lane.BULK, 2_000);
+        runUntilReceived(first, 1, Message.Offer.class::isInstance);
+
+        returnOver(RADIO);
+        fleet.network().setRoute(depot, first, RADIO);
+
+        runUntilReceived(train, 1, Message.Estimate.class::isInstance);
+        assertEquals(1, fleet.tally().of(Milestone.SWITCHED_TO_COMPACTED));
+        depot.slowDown(Lane.BULK, 0);
+        runUntilCaughtUp(train);
+        assertEquals(1, received().compacted());
+        finish();
     }
 
     @RepeatedTest(SEEDS)
@@ -263,7 +306,11 @@ class CompactionTest extends Script {
     }
 
     private void miss(IntFunction<String> idOfWrite) {
-        for (int write = 0; write < GAP_WRITES; write++) {
+        miss(idOfWrite, GAP_WRITES);
+    }
+
+    private void miss(IntFunction<String> idOfWrite, int writes) {
+        for (int write = 0; write < writes; write++) {
             save(depot, Op.PUT, Merge.LATEST, idOfWrite.apply(write), noise());
             fleet.runFor(ofMillis(50));
         }

@@ -91,7 +91,7 @@ class FlappingLinkTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aDeltaStillSwitchesToCompactedThoughNoAnswerGetsPastItsMessagesInTime() {
-        fleet.tune(new Tuning(10, 8_000, 8_000, 1, 1, 8, 2, 10_000, 0));
+        fleet.tune(new Tuning(10, 8_000, 8_000, 0, 8, 2, 10_000, 0));
         link();
         whileApart(() -> {
             for (int i = 0; i < 200; i++) {

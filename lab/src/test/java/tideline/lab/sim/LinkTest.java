@@ -71,7 +71,7 @@ class LinkTest extends Script {
 
     @RepeatedTest(1)
     void aTrainKeepsUpWhenMoreIsWrittenThanFitsInABeat() {
-        fleet.tune(new Tuning(1_000, 100, 500, 1, 1, 8, 2, 45_000, 0));
+        fleet.tune(new Tuning(1_000, 100, 500, 0, 8, 2, 45_000, 0));
         Machine depot = fleet.addDepot("depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();

@@ -17,7 +17,7 @@ import tideline.sync.wire.Message;
 class LiveStreamTest extends Script {
     @RepeatedTest(1)
     void aTrainIsNeverSentItsOwnWritesInABlockWithTheFleets() {
-        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 1, 1, 0, 2, 45_000, 0));
+        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
         Machine depot = fleet.addDepot("depot-1");
         Machine[] trains = addTrains(2);
         keepWriting(trains);
@@ -47,7 +47,7 @@ class LiveStreamTest extends Script {
 
     @RepeatedTest(SEEDS)
     void trainsThatMakeAllTheWritesAreSentEachOthersAndNoneOfTheirOwn() {
-        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 1, 1, 0, 2, 45_000, 0));
+        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
         fleet.addDepot("depot-1");
         Machine[] trains = addTrains(3);
         writeEvery(ofMillis(70));
@@ -64,7 +64,7 @@ class LiveStreamTest extends Script {
     /** It brings a write from its last depot, and its own next write, in the same beat, depends on that. */
     @RepeatedTest(10)
     void theWritesOfATrainThatHasJustChangedDepotStayBehindTheirCauses() {
-        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 1, 1, 0, 2, 45_000, 0));
+        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
         List<Machine> depots = addDepots(2);
         fleet.addTrain("witness", "depot-2");
         Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
@@ -89,7 +89,7 @@ class LiveStreamTest extends Script {
 
     @RepeatedTest(1)
     void singleWritesGoSeveralToAMessageWhileTheLinkIsFull() {
-        fleet.tune(new Tuning(2, 100, 1 << 16, 1, 1, 8, 2, 45_000, 0));
+        fleet.tune(new Tuning(2, 100, 1 << 16, 0, 8, 2, 45_000, 0));
         fleet.clients().use(60, 4);
         fleet.network().setUsualRoute(new Route(100, 1, 64));
         Machine depot = fleet.addDepot("depot-1");

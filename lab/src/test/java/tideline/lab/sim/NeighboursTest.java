@@ -144,7 +144,7 @@ class NeighboursTest extends Yard {
     /** The fetcher's write depends on its neighbour's, and the two reach the depot within one beat. */
     @RepeatedTest(10)
     void aFetchersWritesStayBehindTheirCausesInTheDepotsBeat() {
-        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 1, 1, 0, 2, 45_000, 0));
+        fleet.tune(new Tuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
         depot = addDepotWithWitness();
         List<Machine> trains = addYard(2, "depot-1");
         writeEvery(ofMillis(53));

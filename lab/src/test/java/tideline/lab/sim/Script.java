@@ -27,6 +27,7 @@ import tideline.sync.wire.Message;
  */
 abstract class Script {
     static final int SEEDS = 3;
+    static final Tuning TUNING = new Tuning(10, 500, 500, 0, 8, 2, 45_000, 0);
     static final Duration RETENTION = Duration.ofSeconds(30);
 
     /** Long enough that even what a depot keeps for its fellows is gone. */
@@ -51,7 +52,7 @@ abstract class Script {
         writeInterval = ofMillis(250);
         fleet = new Fleet(seed);
         fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
-        fleet.tune(new Tuning(10, 500, 500, 1, 1, 8, 2, 45_000, 0));
+        fleet.tune(TUNING);
         fleet.clients().use(60, 100);
         fleet.listen((_, event) -> events.add(event));
         writeAndWait();

@@ -36,7 +36,7 @@ class ScrubTest extends Script {
     @BeforeEach
     void addFleet() {
         fleet.limitLogs(new LogLimits(Long.MAX_VALUE / 4, 1 << 30, 2_000));
-        fleet.tune(new Tuning(10, STEP_BYTES, 500, 1, 1, 8, 2, 45_000, BYTES_PER_SECOND));
+        fleet.tune(new Tuning(10, STEP_BYTES, 500, 0, 8, 2, 45_000, BYTES_PER_SECOND));
         depot = fleet.addDepot("depot-1");
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();

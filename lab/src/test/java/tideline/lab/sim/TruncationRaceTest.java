@@ -8,12 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
 import tideline.sync.CatchUpMode;
 import tideline.sync.Event;
-import tideline.sync.host.Lane;
 
 /** The log is being cut while a delta reads it. The end is an exact delta, or a refusal and a snapshot: never a hole. */
 class TruncationRaceTest extends Script {
@@ -63,22 +63,20 @@ class TruncationRaceTest extends Script {
 
     @RepeatedTest(SEEDS)
     void readersStillQueuedForAdmissionKeepTheirPlaceInTheLog() {
+        fleet.tune(TUNING.withUplink(1_500));
         depot = addDepotWithWitness();
-        List<Machine> trains = List.of(
-                fleet.addTrain("train-1", "depot-1"),
-                fleet.addTrain("train-2", "depot-1"),
-                fleet.addTrain("train-3", "depot-1"));
+        List<Machine> trains = IntStream.rangeClosed(1, 6)
+                .mapToObj(number -> fleet.addTrain("train-" + number, "depot-1"))
+                .toList();
         fleet.converge();
         buildBacklogFor(trains.toArray(Machine[]::new));
-        // Readers queue only where the depot is the bottleneck, and not their links.
+        // Readers queue only where the depot's link is the bottleneck, and not their own.
         trains.forEach(each -> fleet.network().resetRoute(depot, each));
-        depot.slowDown(Lane.BULK, 4_000);
 
-        fleet.runFor(ofSeconds(12));
+        fleet.runFor(RETENTION.multipliedBy(3));
 
-        assertEquals(1, trains.stream().filter(each -> each.held().size() > 0).count(), "one slot, so one is served");
-        fleet.runFor(RETENTION);
-        depot.slowDown(Lane.BULK, 0);
+        assertTrue(
+                trains.stream().anyMatch(each -> each.held().size() == 0), "one waits for longer than a lease lasts");
         trains.forEach(this::runUntilCaughtUp);
         finishByDelta();
     }

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -52,6 +53,9 @@ public final class Metrics {
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         scrub(status.scrub(), out);
         traffic(status, out);
+        if (status.uplink() instanceof Status.Uplink uplink) {
+            uplink(uplink, out);
+        }
         peers(status, out);
         versions(status, out);
         latencies.writeTo(out);
@@ -117,6 +121,30 @@ public final class Metrics {
         out.counter("broken_leases_total", "Catch-ups cut short to make room.", sent.brokenLeases());
     }
 
+    private static void uplink(Status.Uplink uplink, Exposition out) {
+        if (uplink.statedBytesPerSecond() instanceof Long stated) {
+            out.gauge("uplink_stated_bytes_per_second", "The rate that --uplink gave.", stated);
+        }
+        List<Long> waits = uplink.backlogs().stream()
+                .map(Status.Backlog::startsInSeconds)
+                .filter(Objects::nonNull)
+                .toList();
+        long bytesLeft =
+                uplink.backlogs().stream().mapToLong(Status.Backlog::bytesLeft).sum();
+        out.gauge(
+                "uplink_bytes_per_second", "What this depot is sending, over all its links.", uplink.bytesPerSecond());
+        out.gauge(
+                "uplink_backlogs_running",
+                "Backlogs that it is sending.",
+                uplink.backlogs().size() - waits.size());
+        out.gauge("uplink_backlogs_queued", "Backlogs that wait for room on its link.", waits.size());
+        out.gauge("uplink_backlog_bytes", "What is left of both kinds.", bytesLeft);
+        out.gauge(
+                "uplink_wait_seconds",
+                "Until the last in the queue starts.",
+                waits.stream().reduce(0L, Math::max));
+    }
+
     private static void peers(Status status, Exposition out) {
         // For a moment a peer can have two links, and a series must not come twice.
         Map<String, Status.Link> links = new TreeMap<>();
@@ -125,6 +153,12 @@ public final class Metrics {
                 .forEach(link -> links.put(link.peer(), link));
         byPeer(out, "link_up", "1 if the link is up.", links, link -> link.up() ? 1 : 0);
         byPeer(out, "link_missing_writes", "Writes that the peer has for us.", links, Status.Link::missingWrites);
+        byPeer(
+                out,
+                "link_queue_place",
+                "Our place in the peer's queue, or 0.",
+                links,
+                link -> Objects.requireNonNullElse(link.queuePlace(), 0));
         byPeer(out, "link_peer_missing_writes", "Writes that it lacks.", links, Status.Link::peerMissingWrites);
         byPeer(
                 out,

@@ -2,7 +2,7 @@
 // need a look, so that it stays short with thousands.
 
 import { byId, element } from "./dom.js";
-import { METHODS, count, duration } from "./format.js";
+import { METHODS, count, duration, place } from "./format.js";
 
 const MOST_ROWS = 50;
 const MOSAIC_FROM_REPLICAS = 25;
@@ -52,7 +52,8 @@ function flow(link, status) {
 
 function linked(link, status) {
   const current = link.peer_state === "current";
-  const timeLeft = link.peer_eta_seconds ? `, ${duration(link.peer_eta_seconds)} left` : "";
+  const queued = status.uplink?.backlogs.find((backlog) => backlog.peer === link.peer && backlog.queue_place);
+  const timeLeft = queued ? `, ${place(queued)}` : link.peer_eta_seconds ? `, ${duration(link.peer_eta_seconds)} left` : "";
   return {
     name: link.peer,
     standing: current ? "current" : "behind",

@@ -15,6 +15,10 @@ export function bytes(number) {
   return `${(number / 1000 ** thousands).toFixed(1)} ${" kMGTPE"[thousands]}B`;
 }
 
+export const rate = (bytesPerSecond) => `${(bytesPerSecond * 8e-6).toLocaleString("en", { maximumSignificantDigits: 3 })} Mbit/s`;
+
+export const place = ({ queue_place, starts_in_seconds }) => `number ${queue_place} in the queue, starts in about ${duration(starts_in_seconds)}`;
+
 export function duration(seconds) {
   const whole = Math.max(0, Math.round(seconds));
   const minutes = Math.floor(whole / 60);

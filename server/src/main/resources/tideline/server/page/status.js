@@ -1,7 +1,7 @@
 // The replica's own state, and its progress in both directions.
 
 import { byId, element } from "./dom.js";
-import { METHODS, bytes, count, counted, duration } from "./format.js";
+import { METHODS, bytes, count, counted, duration, place, rate } from "./format.js";
 
 const STATES = {
   current: { tone: "good", title: "Current", meaning: "It holds what its peers have announced." },
@@ -69,6 +69,8 @@ function source({ source: peer, links }) {
 
 /** How the largest backlog is coming, and why. */
 function method(links) {
+  const queued = links.find((link) => link.queue_place);
+  if (queued) return `${queued.peer} is serving others first: ${place(queued)}.`;
   const streams = links.filter((link) => link.streaming);
   const most = largest(streams, "missing_writes");
   const link = streams.find((each) => each.method && each.missing_writes === most);
@@ -117,7 +119,18 @@ function describe(writes, eta, linked, unknown, done) {
   return { tone: "busy", amount, outlook: eta ? `About ${duration(eta)} left` : "Under way", done };
 }
 
-function showFigures({ role, unsent_writes, received, sent, log, clock_map_entries }) {
+function queue({ backlogs, stated_bytes_per_second: stated }) {
+  const waiting = backlogs.filter((backlog) => backlog.queue_place);
+  return [
+    stated && `of ${rate(stated)}`,
+    `sending ${counted(backlogs.length - waiting.length, "backlog")}`,
+    waiting.length && `${count(waiting.length)} waiting for up to ${duration(largest(waiting, "starts_in_seconds"))}`,
+  ]
+    .filter(Boolean)
+    .join(", ");
+}
+
+function showFigures({ role, unsent_writes, received, sent, log, clock_map_entries, uplink }) {
   const figure = (title, value, note) =>
     element("div", { className: "card" }, element("dt", {}, title), element("dd", {}, value), element("dd", { className: "quiet" }, note));
   const traffic = ({ writes, snapshots, compacted }) =>
@@ -126,6 +139,7 @@ function showFigures({ role, unsent_writes, received, sent, log, clock_map_entri
     figure("Not yet safe", count(unsent_writes), `own writes that no ${role === "train" ? "depot" : "peer"} has`),
     figure("Received since start", bytes(received.bytes), traffic(received)),
     figure("Sent since start", bytes(sent.bytes), traffic(sent)),
+    ...(uplink ? [figure("This depot's link", rate(uplink.bytes_per_second), queue(uplink))] : []),
     figure("Log", duration(log.oldest_age_seconds), `${counted(log.writes, "write")} in ${bytes(log.bytes)}`),
     figure("Writers", count(clock_map_entries), "entries in the clock map"),
   );

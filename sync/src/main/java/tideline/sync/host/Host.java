@@ -11,4 +11,9 @@ import tideline.sync.Event;
  * @param events called on the loop
  */
 public record Host(
-        Loop loop, Network network, Revocations revocations, RandomGenerator random, Consumer<Event> events) {}
+        Loop loop,
+        Processors processors,
+        Network network,
+        Revocations revocations,
+        RandomGenerator random,
+        Consumer<Event> events) {}

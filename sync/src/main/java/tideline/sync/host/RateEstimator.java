@@ -1,8 +1,8 @@
 package tideline.sync.host;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Estimates how fast a link can carry bytes to this end, as opposed to how fast the two ends happen to use it.
@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * <p>Fed on the socket's thread, and read on any.
  */
 public final class RateEstimator {
-    private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A sample goes on until it has seen this much waiting or these many bytes, so an idle link keeps its estimate. */
     private static final long ENOUGH_TIMED_NANOS = SAMPLE_NANOS / 2;

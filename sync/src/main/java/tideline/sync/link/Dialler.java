@@ -94,8 +94,13 @@ final class Dialler {
         return routes.stream().allMatch(route -> isSelf(route) || (route.name != null && links.isUp(route.name)));
     }
 
-    boolean hasAlternatives() {
-        return routes.size() > 1;
+    /** Goes on with a link that was dialled elsewhere, and has been greeted. */
+    void adopt(Link link) {
+        routes.stream()
+                .filter(route -> route.address.equals(link.address()))
+                .forEach(route -> route.attempts.add(link));
+        onGreeted(link);
+        link.proceed();
     }
 
     List<Status.Link> describeUnlinked() {

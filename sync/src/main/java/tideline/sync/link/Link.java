@@ -17,6 +17,8 @@ import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Message.WaitQuoted;
+import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
 
 /**
@@ -38,6 +40,7 @@ final class Link implements Connection.Listener, Peer {
     private final boolean isNeighbour;
     private final Codec codec = new Codec();
     private final PayloadResumption resumption;
+    private final ArrivalReports arrivals;
     private final MembershipExchange membership;
     private final long openedMillis;
     private @Nullable Connection connection;
@@ -60,6 +63,7 @@ final class Link implements Connection.Listener, Peer {
         this.address = address;
         this.isNeighbour = isNeighbour;
         resumption = new PayloadResumption(context, prefixes, this, codec);
+        arrivals = new ArrivalReports(context, this);
         membership = new MembershipExchange(parts.fleet(), this, address);
         openedMillis = context.nowMillis();
         heardMillis = openedMillis;
@@ -69,6 +73,10 @@ final class Link implements Connection.Listener, Peer {
         connection = opened;
         var settings = context.settings();
         send(new Hello(settings.linkVersion(), settings.name(), settings.role(), parts.instance(), membership.told()));
+    }
+
+    ArrivalReports arrivals() {
+        return arrivals;
     }
 
     void tellMembership() {
@@ -181,6 +189,11 @@ final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public long arrivedBytes() {
+        return arrivals.atPeer();
+    }
+
+    @Override
     public OptionalLong linkBytesPerSecond() {
         return Objects.requireNonNull(connection).linkBytesPerSecond();
     }
@@ -215,6 +228,9 @@ final class Link implements Connection.Listener, Peer {
         heardMillis = context.nowMillis();
         answered = true;
         parts.sink().counters().bytesReceived += count;
+        if (session != null && !closed && role() == Role.DEPOT) {
+            arrivals.onBytes(count, session.inbound().missingWrites());
+        }
     }
 
     @Override
@@ -262,6 +278,10 @@ final class Link implements Connection.Listener, Peer {
                 && hasProceeded() == (address != null)) {
             mapReceived = holding;
             answer(hello, holding);
+        } else if (message instanceof WaitWanted wanted && hello != null && !hasProceeded()) {
+            links.quoteWait(this, wanted);
+        } else if (message instanceof WaitQuoted quote && hello != null && !hasProceeded()) {
+            links.onWaitQuoted(this, quote);
         } else if (message instanceof Common common && mapSent != null && mapReceived != null) {
             session = new Session(parts, links, this, resumption, mapSent, mapReceived, common);
             tellMembership();

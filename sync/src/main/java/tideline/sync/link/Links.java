@@ -7,9 +7,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.log.Extent;
-import tideline.sync.Event;
 import tideline.sync.Role;
 import tideline.sync.Settings;
+import tideline.sync.State;
 import tideline.sync.Status;
 import tideline.sync.host.Connection;
 import tideline.sync.local.Context;
@@ -22,12 +22,13 @@ import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Message.WaitQuoted;
+import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
 
 /** All of a replica's links, and the decisions that need a view of them all. */
 public final class Links implements Installation.Barrier, Scrubber.Peers {
     private static final int MOST_LINKS = 8_192;
-    private static final long SENT_ON_INTERVAL_MILLIS = 60_000;
 
     private final Parts parts;
     private final Context context;
@@ -37,6 +38,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     private final Reclaimer reclaimer;
     private final Dialler dialler;
     private final Dialler neighbourDialler;
+    private final DepotChange depotChange;
     private final Tree tree;
     private final NeighbourTree neighbourTree;
     private final Herald herald;
@@ -47,8 +49,6 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     /** Replaced, never changed, so that a link may close while they are being visited. Oldest first. */
     private List<Session> sessions = List.of();
-
-    private long maySendOnMillis;
 
     public Links(Parts parts, Standing standing, MemoKeeper memo, Scrubber scrubber, Reclaimer reclaimer) {
         this.parts = parts;
@@ -65,7 +65,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         absences = new Absences(context);
         snapshotPolicy = new SnapshotPolicy(context, dialler, parts.source().depots());
         herald = new Herald(context, standing);
-        maySendOnMillis = context.nowMillis();
+        depotChange = new DepotChange(context, dialler, address -> dial(address, false));
     }
 
     public Connection.Listener accept(Connection connection) {
@@ -110,7 +110,8 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
             neighbourTree.tick(sessions);
         }
         sessions.forEach(session -> session.reclaiming().tick());
-        leaveBusyDepot();
+        depotChange.tick();
+        parts.source().scheduler().tick();
         prefixes.trim(context.nowMillis());
         parts.source().depots().forgetLongAbsent();
     }
@@ -194,6 +195,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
 
     void onGreeted(Link link) {
         diallerOf(link).onGreeted(link);
+        depotChange.onGreeted(link);
         if (link.name().equals(context.name())) {
             link.drop("it is this replica");
         }
@@ -222,6 +224,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
         absences.returned(session.link().name());
         noteIfDepot(session.link());
+        depotChange.onUp(session);
         if (parts.logged().firstMissing(common.yours(), 0) < common.yours().size()) {
             standing.onOldDisk(session.link().name(), dialler);
         }
@@ -235,6 +238,7 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     void onClosed(Link link, String reason, long undeliveredWrites) {
         links.remove(link);
         diallerOf(link).onClosed(link, reason);
+        depotChange.onClosed(link);
         if (link.session() instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
             scrubber.onLinkClosed(link);
@@ -251,6 +255,30 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     void reconsider() {
         publish();
         context.changed();
+    }
+
+    /** A train stays while its upload is far from done, and while it has part of a snapshot that only this depot has. */
+    void onInvitedElsewhere(Session depot) {
+        if (!context.isDepot()
+                && parts.source().confirmations().unsentWrites()
+                        <= context.tuning().liveWrites() / 10
+                && parts.sink().installation().hasNothingStaged()) {
+            depotChange.lookBeyond(depot);
+        }
+    }
+
+    /** A depot that is behind, or is cut off from the others, would make no train current, and so quotes no wait. */
+    void quoteWait(Link link, WaitWanted wanted) {
+        if (context.isDepot()
+                && standing.state() == State.CURRENT
+                && !standing.report().cutOff()) {
+            boolean needsSnapshot = context.isBelowCutoff(context.coverage(wanted.newest()));
+            link.send(new WaitQuoted(parts.source().scheduler().newcomersWaitMillis(), needsSnapshot));
+        }
+    }
+
+    void onWaitQuoted(Link link, WaitQuoted quote) {
+        depotChange.on(link, quote);
     }
 
     void onComparison(Link link, Comparison message) {
@@ -302,22 +330,6 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
     private void publish() {
         sessions.forEach(Session::updateTargets);
         standing.publish(withoutNeighbours(), dialler, memo);
-    }
-
-    /** A train goes only once its own writes are safe, and seldom, so that in a storm it does not wander for ever. */
-    private void leaveBusyDepot() {
-        if (context.isDepot() || !dialler.hasAlternatives() || context.nowMillis() < maySendOnMillis) {
-            return;
-        }
-        for (Session session : sessions) {
-            if (session.inbound().isKeptWaiting()
-                    && parts.source().confirmations().unsentWrites() == 0) {
-                maySendOnMillis = context.nowMillis() + SENT_ON_INTERVAL_MILLIS;
-                context.report(new Event.SentOn(session.link().name()));
-                dialler.shun(session.link());
-                session.link().drop("it is busy");
-            }
-        }
     }
 
     private static boolean isSameInstance(@Nullable Hello one, @Nullable Hello other) {

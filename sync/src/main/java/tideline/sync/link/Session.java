@@ -13,6 +13,7 @@ import tideline.sync.receive.Inbound;
 import tideline.sync.send.Outbound;
 import tideline.sync.wire.Lack;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
@@ -22,6 +23,7 @@ import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.Holding;
 import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Revoked;
@@ -30,6 +32,8 @@ import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Message.WaitQuoted;
+import tideline.sync.wire.Message.WaitWanted;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
 final class Session implements Inbound.Link {
@@ -150,6 +154,11 @@ final class Session implements Inbound.Link {
                 outbound.noteMapSent();
                 inbound.on(ruling);
             }
+            case Queued queued
+            when queued.mayLookElsewhere() && isDepot() -> {
+                inbound.on(queued);
+                links.onInvitedElsewhere(this);
+            }
             case ToRequester toRequester -> inbound.on(toRequester);
             case ReclaimedMap _, Comparison _
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
@@ -172,9 +181,11 @@ final class Session implements Inbound.Link {
                 context.changed();
             }
             case Revoked revoked -> revocations.on(revoked);
+            case Arrived arrived -> link.arrivals().on(arrived);
             case PrefixHeld held -> resumption.on(held);
             case Continuation continuation -> resumption.complete(continuation).ifPresent(this::on);
-            case Hello _, Common _, Refusal _ -> throw new MalformedException("a second handshake");
+            case Hello _, Common _, Refusal _, WaitWanted _, WaitQuoted _ ->
+                throw new MalformedException("a second handshake");
         }
     }
 
@@ -250,6 +261,7 @@ final class Session implements Inbound.Link {
 
     Status.Link describe() {
         Heartbeat heartbeat = heard.heartbeat();
+        Queued queued = inbound.queued();
         OptionalLong rate = link.linkBytesPerSecond();
         return new Status.Link(
                 link.name(),
@@ -263,6 +275,8 @@ final class Session implements Inbound.Link {
                 inbound.methodReason(),
                 missingWrites(),
                 inbound.etaSeconds(),
+                queued == null ? null : queued.place(),
+                queued == null ? null : queued.startsInMillis() / 1000,
                 outbound.verdict() == null ? null : outbound.verdict().kind().toString(),
                 outbound.method(),
                 outbound.missingWrites(),

@@ -3,20 +3,17 @@ package tideline.sync.receive;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tideline.store.SnapshotCost;
 import tideline.sync.Event;
 import tideline.sync.local.Context;
+import tideline.sync.wire.DeltaCost;
+import tideline.sync.wire.Message.Estimate;
+import tideline.sync.wire.Message.Estimate.Decision;
 
 /**
- * Decides when the rest of a delta should come compacted: as a snapshot of what the missing writes changed.
- *
- * <p>Both ways are timed by the link's own rate, and never by how the delta is really going. If a queue or a busy
- * machine could cause a switch, a storm of returning trains would turn into snapshots for all of them.
+ * A receiver's part in switching the rest of a delta to compacted. It measures the delta, and asks the source when that
+ * looks too slow. The source decides, since only it can tell a slow link from a crowded one.
  */
 public final class CompactionPolicy {
-    /** Compacting costs the source work and this replica's log its history, so it must be clearly quicker. */
-    private static final double MOST_SHARE_OF_TIME = 0.75;
-
     /** After so many that were never installed, only a delta, which keeps all that arrives, is sure to get anywhere. */
     private static final int MOST_ATTEMPTS = 2;
 
@@ -27,7 +24,9 @@ public final class CompactionPolicy {
 
     private final Context context;
     private double bytesPerWrite;
-    private long bytesPerSecond = 1;
+    private long linkBytesPerSecond = DeltaCost.UNLIMITED;
+    private long coresBytesPerSecond = DeltaCost.UNLIMITED;
+    private long loggedWrites;
     private long rateValidUntilMillis = Long.MIN_VALUE;
     private boolean awaitsAnswer;
     private long wantedUntilMillis = Long.MIN_VALUE;
@@ -41,15 +40,24 @@ public final class CompactionPolicy {
     }
 
     /** Notes how a backlog is arriving. That outlives a cut, since a link that comes and goes shows little each time. */
-    void observe(OptionalLong linkBytesPerSecond, OptionalDouble sampledBytesPerWrite) {
-        bytesPerWrite = sampledBytesPerWrite.orElse(bytesPerWrite);
-        if (linkBytesPerSecond.isPresent()) {
-            bytesPerSecond = Math.max(1, linkBytesPerSecond.getAsLong());
+    void observe(OptionalLong linkRate, DeltaReceiver delta) {
+        bytesPerWrite = delta.bytesPerWrite().orElse(bytesPerWrite);
+        loggedWrites = delta.loggedWrites();
+        OptionalDouble cores = delta.coresWritesPerSecond();
+        coresBytesPerSecond = cores.isPresent() ? (long) (cores.getAsDouble() * bytesPerWrite) : DeltaCost.UNLIMITED;
+        if (linkRate.isPresent() || cores.isPresent()) {
+            linkBytesPerSecond = Math.min(linkRate.orElse(DeltaCost.UNLIMITED), DeltaCost.UNLIMITED);
             rateValidUntilMillis = context.nowMillis() + MEMORY_MILLIS;
         }
     }
 
-    /** Whether the time has come to ask the source what compacting would cost. If so, it counts as asked. */
+    DeltaCost costOf(long missingWrites) {
+        long leftBytes = (long) Math.min(missingWrites * bytesPerWrite, (double) DeltaCost.UNLIMITED / 2);
+        return new DeltaCost(
+                leftBytes + (long) (loggedWrites * bytesPerWrite), leftBytes, linkBytesPerSecond, coresBytesPerSecond);
+    }
+
+    /** Whether the time has come to ask the source. If so, it counts as asked. */
     boolean shouldAsk(long missingWrites) {
         if (attempts >= MOST_ATTEMPTS || context.nowMillis() < nextEstimateMillis || !isTooSlow(missingWrites)) {
             return false;
@@ -68,22 +76,25 @@ public final class CompactionPolicy {
     }
 
     /** Whether to switch, given the answer. If so, the next request {@link #isWanted wants} a compacted transfer. */
-    boolean shouldSwitch(String peer, long missingWrites, SnapshotCost cost) {
+    boolean shouldSwitch(String peer, Estimate answer) {
         awaitsAnswer = false;
-        if (attempts >= MOST_ATTEMPTS || !isTooSlow(missingWrites)) {
-            return false;
-        }
-        long deltaMillis = millisFor(missingWrites * bytesPerWrite);
-        // A snapshot is sent while it is being made.
-        long compactedMillis = Math.max(millisFor((double) cost.sizeBytes()), cost.makeMillis());
-        if (compactedMillis > MOST_SHARE_OF_TIME * deltaMillis) {
+        if (answer.decision() == Decision.NOT_QUICKER) {
             // Where little is overwritten the answer will not change, and each costs the source a sample.
             estimateIntervalMillis *= 2;
             nextEstimateMillis = context.nowMillis() + estimateIntervalMillis;
+        }
+        if (answer.decision() != Decision.COMPACT || attempts >= MOST_ATTEMPTS) {
             return false;
         }
-        reason = "at %.1f Mbit/s the rest would take %d s write by write, and about %d s compacted"
-                .formatted(bytesPerSecond * 8e-6, deltaMillis / 1000, compactedMillis / 1000);
+        reason =
+                "at the %.1f Mbit/s that this replica's %s the rest would take %d s write by write, and about %d s compacted"
+                        .formatted(
+                                answer.bytesPerSecond() * 8e-6,
+                                coresBytesPerSecond <= answer.bytesPerSecond() * 1.1
+                                        ? "cores can apply"
+                                        : "link carries",
+                                answer.deltaMillis() / 1000,
+                                answer.compactedMillis() / 1000);
         wantedUntilMillis = context.nowMillis() + MEMORY_MILLIS;
         context.report(new Event.SwitchedToCompacted(peer, reason));
         return true;
@@ -115,10 +126,7 @@ public final class CompactionPolicy {
 
     private boolean isTooSlow(long missingWrites) {
         return context.nowMillis() < rateValidUntilMillis
-                && millisFor(missingWrites * bytesPerWrite) > context.tuning().longestDeltaMillis();
-    }
-
-    private long millisFor(double bytes) {
-        return (long) (1000 * bytes / bytesPerSecond);
+                && costOf(missingWrites)
+                        .isTooSlow((double) linkBytesPerSecond, context.tuning().longestDeltaMillis());
     }
 }

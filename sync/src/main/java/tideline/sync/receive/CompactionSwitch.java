@@ -3,11 +3,11 @@ package tideline.sync.receive;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Coverage;
-import tideline.store.SnapshotCost;
 import tideline.sync.CatchUpMode;
 import tideline.sync.Role;
 import tideline.sync.local.Context;
 import tideline.sync.staging.StagedTransfer;
+import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Peer;
@@ -41,9 +41,9 @@ final class CompactionSwitch {
     /** Asks for an estimate if this backlog is too slow. */
     void watch(long stream, DeltaReceiver delta) {
         if (isPossible()) {
-            policy.observe(peer.linkBytesPerSecond(), delta.bytesPerWrite());
+            policy.observe(peer.linkBytesPerSecond(), delta);
             if (policy.shouldAsk(delta.missingWrites())) {
-                peer.send(new EstimateWanted(stream, context.newest()));
+                ask(stream, delta.missingWrites());
             }
         }
     }
@@ -52,16 +52,18 @@ final class CompactionSwitch {
     boolean askFirst(long stream, long missingWrites) {
         boolean asks = isPossible() && policy.shouldAskFirst(missingWrites);
         if (asks) {
-            peer.send(new EstimateWanted(stream, context.newest()));
+            ask(stream, missingWrites);
         }
         return asks;
     }
 
     /** A peer that is below this replica's cutoff may not take its upload, and the install would wait for that. */
-    boolean shouldSwitch(long missingWrites, SnapshotCost cost) {
-        return isPossible()
-                && !context.isBelowCutoff(heldByPeer.get())
-                && policy.shouldSwitch(peer.name(), missingWrites, cost);
+    boolean shouldSwitch(Estimate answer) {
+        return isPossible() && !context.isBelowCutoff(heldByPeer.get()) && policy.shouldSwitch(peer.name(), answer);
+    }
+
+    private void ask(long stream, long missingWrites) {
+        peer.send(new EstimateWanted(stream, context.newest(), policy.costOf(missingWrites)));
     }
 
     /** One that is complete already is waiting for this replica's upload, and a delta makes use of the time. */

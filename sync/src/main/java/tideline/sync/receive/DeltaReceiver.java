@@ -61,6 +61,7 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
     private final Ruling ruling;
     private final Credit credit;
     private final Pace pace;
+    private final ApplyRate applyRate;
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
     private long loggedThrough = -1;
     private long loggedWrites;
@@ -81,6 +82,7 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         this.ruling = ruling;
         credit = new Credit(peer, ruling.stream());
         pace = new Pace(context.nowMillis(), ruling.verdict().missingWrites());
+        applyRate = new ApplyRate(context.host().processors(), context.nowMillis());
         if (ruling.verdict().missingWrites() > 0) {
             sink.counters().deltasReceived++;
         }
@@ -116,6 +118,14 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         return unloggedMessages == 0 ? 0 : context.nowMillis() - movedMillis;
     }
 
+    OptionalDouble coresWritesPerSecond() {
+        return applyRate.writesPerSecond();
+    }
+
+    long loggedWrites() {
+        return loggedWrites;
+    }
+
     boolean isFarBehind() {
         return begun && missingWrites() > context.tuning().liveWrites();
     }
@@ -128,11 +138,6 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
     @Override
     public boolean isOver() {
         return false;
-    }
-
-    @Override
-    public boolean hasBegun() {
-        return begun;
     }
 
     /** Exact at the verdict. Afterwards it assumes that the peer's newer writes are all missing here. */
@@ -205,6 +210,9 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
                     loggedThrough = arrival.through;
                     link.logged(arrival.through, logEnd);
                     pace.note(context.nowMillis(), missingWrites());
+                    if (arrival.backlog) {
+                        applyRate.note(context.nowMillis(), loggedWrites);
+                    }
                     credit.confirm(arrival.sizeBytes);
                 }
             }

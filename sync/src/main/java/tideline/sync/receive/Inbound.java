@@ -9,7 +9,6 @@ import tideline.clock.Coverage;
 import tideline.clock.MalformedException;
 import tideline.clock.Spans;
 import tideline.clock.Verdict;
-import tideline.store.SnapshotCost;
 import tideline.sync.CatchUpMethod;
 import tideline.sync.Event;
 import tideline.sync.Role;
@@ -25,6 +24,7 @@ import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PlanChosen;
+import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.Ruling;
@@ -89,6 +89,7 @@ public final class Inbound {
     private long nextAskMillis;
     private @Nullable Ruling ruling;
     private @Nullable CatchUpMethod method;
+    private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
 
     public Inbound(Sink sink, Peer peer, Link link) {
@@ -124,7 +125,8 @@ public final class Inbound {
             case PlanChosen chosen -> on(chosen);
             case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
             case Writes writes -> intake(DeltaReceiver.class).on(writes);
-            case Estimate estimate -> considerCompacting(estimate.cost());
+            case Estimate estimate -> considerCompacting(estimate);
+            case Queued news -> queued = news.place() == 0 ? null : news;
             case KeyReached reached -> intake(SnapshotReceiver.class).on(reached);
             case Offer offer -> intake(SnapshotReceiver.class).on(offer);
             case Chunk chunk -> intake(SnapshotReceiver.class).on(chunk);
@@ -139,6 +141,7 @@ public final class Inbound {
             intake.close();
         }
         phase = new Idle(false);
+        queued = null;
         sink.turn().release(this);
         wakeAt(nextAskMillis);
     }
@@ -156,9 +159,9 @@ public final class Inbound {
         return sink.turn().isHeldBy(this);
     }
 
-    /** Whether the peer said that it was busy, and has indeed sent nothing. */
-    public boolean isKeptWaiting() {
-        return ruling != null && ruling.busy() && phase instanceof Receiving(var intake) && !intake.hasBegun();
+    /** What the source last said of its queue, if this stream is waiting in it. */
+    public @Nullable Queued queued() {
+        return queued;
     }
 
     public @Nullable Verdict verdict() {
@@ -250,10 +253,10 @@ public final class Inbound {
         peer.send(new Request(stream, newest, theirs, staged.snapshotId(), staged.snapshotChunks()));
     }
 
-    private void considerCompacting(SnapshotCost cost) {
+    private void considerCompacting(Estimate estimate) {
         boolean isInDelta = phase instanceof Estimating || phase instanceof Receiving(DeltaReceiver _);
         MalformedException.unless(isInDelta, "an estimate that nobody asked for");
-        if (compaction.shouldSwitch(missingWrites(), cost)) {
+        if (compaction.shouldSwitch(estimate)) {
             close();
         } else if (phase instanceof Estimating(var given)) {
             phase = new Receiving(new DeltaReceiver(sink, peer, link, given));

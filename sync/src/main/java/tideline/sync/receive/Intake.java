@@ -9,9 +9,6 @@ sealed interface Intake permits DeltaReceiver, SnapshotReceiver, TailReceiver {
     @Nullable
     Long etaSeconds();
 
-    /** Whether anything has arrived yet. */
-    boolean hasBegun();
-
     /** Whether it wants no more, so that the stream must end and another be asked for. */
     boolean isOver();
 

@@ -99,11 +99,6 @@ final class SnapshotReceiver implements Intake {
     }
 
     @Override
-    public boolean hasBegun() {
-        return phase == Phase.RECEIVED || (phase == Phase.RECEIVING && staged.snapshotChunks() > 0);
-    }
-
-    @Override
     public long missingWrites() {
         return ruling.verdict().missingWrites();
     }

@@ -13,7 +13,6 @@ final class TailReceiver implements Intake {
     private final long generation;
     private final Ruling ruling;
     private final Credit credit;
-    private boolean begun;
     private boolean closed;
 
     TailReceiver(StagedTransfer staged, Peer peer, Ruling ruling) {
@@ -29,7 +28,6 @@ final class TailReceiver implements Intake {
         }
         long sizeBytes =
                 writes.blocks().stream().mapToLong(block -> block.length).sum();
-        begun = true;
         credit.received(sizeBytes);
         staged.add(new SpoolEntry.Writes(writes.blocks()), () -> {
             if (!closed) {
@@ -41,11 +39,6 @@ final class TailReceiver implements Intake {
     @Override
     public boolean isOver() {
         return staged.generation() != generation || staged.hasReachedCeiling();
-    }
-
-    @Override
-    public boolean hasBegun() {
-        return begun;
     }
 
     @Override

@@ -17,6 +17,9 @@ sealed interface ChunkSource permits SpooledChunks, PreparedChunks {
     /** How many can be read so far. */
     int count();
 
+    /** Of those, roughly. */
+    long sizeBytes();
+
     /** If the chunk turns out to be lost, the source is abandoned and {@code then} does not run. */
     void read(int number, Consumer<SnapshotChunk> then);
 

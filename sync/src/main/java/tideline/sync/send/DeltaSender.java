@@ -54,6 +54,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
     private long unconfirmedBacklog;
     private long loggedFromPeer;
     private long restUntilMillis = Long.MIN_VALUE;
+    private boolean hasBeenLive;
     private boolean lagging;
     private boolean reading;
     private boolean stuck;
@@ -114,17 +115,18 @@ final class DeltaSender implements Transfer, Feed.Follower {
 
     @Override
     public void pump() {
-        if (reading || stuck || closed || awaitsPeer()) {
+        if (reading || stuck || closed || !window.hasRoom() || !peer.isWritable()) {
             return;
         }
         long end = followsFeed ? source.feed().end() : context.log().extent().end();
         boolean backlog = end - position > context.tuning().liveWrites();
         if (!backlog) {
-            source.deltaSlots().leave(this);
+            hasBeenLive = true;
+            source.scheduler().finish(this);
         }
         if (position >= end) {
             reportProgress();
-        } else if (backlog ? source.deltaSlots().admits(this) : context.nowMillis() >= restUntilMillis) {
+        } else if (backlog ? source.scheduler().admits(this) : context.nowMillis() >= restUntilMillis) {
             if (backlog || !sendBeat()) {
                 read(end, backlog);
             }
@@ -161,7 +163,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
         if (!catchingUp && !lagging) {
             source.leases().release(peer.name());
         } else if (context.nowMillis() - confirmedMillis < STALL_MILLIS
-                || source.deltaSlots().isQueued(this)) {
+                || source.scheduler().isQueued(this)) {
             source.leases().hold(peer.name(), confirmedThrough);
         }
     }
@@ -172,13 +174,33 @@ final class DeltaSender implements Transfer, Feed.Follower {
     }
 
     @Override
-    public long sentBytes() {
-        return window.sentBytes();
+    public Peer peer() {
+        return peer;
     }
 
     @Override
-    public boolean awaitsPeer() {
-        return !window.hasRoom() || !peer.isWritable();
+    public long stream() {
+        return stream;
+    }
+
+    @Override
+    public long confirmedBytes() {
+        return window.confirmedBytes();
+    }
+
+    @Override
+    public long bytesLeft() {
+        return (long) (missingWrites() * context.log().extent().bytesPerWrite());
+    }
+
+    @Override
+    public boolean isUrgent() {
+        return hasBeenLive || peer.role() == Role.DEPOT;
+    }
+
+    @Override
+    public boolean isReading() {
+        return reading;
     }
 
     @Override
@@ -198,7 +220,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
     @Override
     public void close() {
         closed = true;
-        source.deltaSlots().leave(this);
+        source.scheduler().interrupt(this);
         if (followsFeed) {
             source.feed().unfollow(this);
         }

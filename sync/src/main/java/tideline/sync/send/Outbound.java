@@ -22,7 +22,6 @@ import tideline.sync.wire.Message.AncestryWanted;
 import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Common;
 import tideline.sync.wire.Message.End;
-import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.ReclaimedMap;
@@ -252,15 +251,13 @@ public final class Outbound {
             case SNAPSHOT -> peer.isNeighbour() ? null : new SnapshotSender(source, peer, request, need, missing);
             case DIVERGED -> null;
         };
-        boolean busy = missing > context.tuning().liveWrites()
-                && (need.plan() == Plan.SNAPSHOT ? source.snapshotSlots() : source.deltaSlots()).isCrowded();
         verdict = given;
         method = need.method();
         if (resumed != null) {
             peer.send(new PlanChosen(stream, need.plan()));
         }
         context.report(new Event.VerdictGiven(peer.name(), given));
-        peer.send(new Ruling(stream, given, relayed, extent.end(), busy));
+        peer.send(new Ruling(stream, given, relayed, extent.end(), false));
     }
 
     /** How many of the missing writes the peer should fetch from one source at a time. The rest never wait. */
@@ -313,9 +310,16 @@ public final class Outbound {
         boolean isIdle = estimateWanted == null;
         estimateWanted = wanted;
         if (isIdle) {
-            source.snapshots().estimate(heldBy(wanted.newest()), cost -> {
-                peer.send(new Estimate(Objects.requireNonNull(estimateWanted).stream(), cost));
+            var rule = new CompactionRule(
+                    source.scheduler(), source.snapshots(), context.tuning().longestDeltaMillis());
+            rule.decide(peer, heldBy(wanted.newest()), wanted, answer -> {
+                EstimateWanted latest = Objects.requireNonNull(estimateWanted);
                 estimateWanted = null;
+                if (latest.stream() == answer.stream()) {
+                    peer.send(answer);
+                } else {
+                    estimate(latest);
+                }
             });
         }
     }

@@ -32,6 +32,11 @@ final class PreparedChunks implements ChunkSource {
     }
 
     @Override
+    public long sizeBytes() {
+        return prepared.sizeBytes();
+    }
+
+    @Override
     public void read(int number, Consumer<SnapshotChunk> then) {
         jobs++;
         context.loop().offload(Lane.BULK, () -> tryRead(number), chunk -> {

@@ -17,19 +17,18 @@ record SnapshotChooser(Context context) {
     /** How much larger a prepared one may be, before a scan of the whole store is worth the saving. */
     private static final double MOST_EXCESS = 1.5;
 
-    /** The cost of one that cannot be had. */
-    static final SnapshotCost NEVER = new SnapshotCost(0, 1L << 50);
+    /** Stands for one that cannot be had. */
+    static final Choice NEVER = new Choice(false, new SnapshotCost(0, 1L << 50));
 
     private static final byte[] FIRST_KEY = {};
 
-    private record Choice(boolean isPrepared, SnapshotCost cost) {}
+    record Choice(boolean isPrepared, SnapshotCost cost) {}
 
-    /** Of whichever would be chosen. */
-    SnapshotCost costFor(ClockMap base) {
+    Choice estimate(ClockMap base) {
         Choice choice = choose(base);
         boolean fits = choice.isPrepared()
                 || choice.cost().sizeBytes() < context.storage().disk().usableBytes();
-        return fits ? choice.cost() : NEVER;
+        return fits ? choice : NEVER;
     }
 
     /** Null if one should be made on demand. */
@@ -59,8 +58,7 @@ record SnapshotChooser(Context context) {
             }
             held.add(prepared.map());
             Extent log = context.log().extent();
-            double bytesPerWrite = (double) log.sizeBytes() / Math.max(1, log.end() - log.start());
-            long laterBytes = (long) (bytesPerWrite * held.countMissing(log.newest()));
+            long laterBytes = (long) (log.bytesPerWrite() * held.countMissing(log.newest()));
             return new SnapshotCost(prepared.sizeBytes() + laterBytes, 0);
         }
     }

@@ -6,6 +6,7 @@ import tideline.clock.Coverage;
 import tideline.store.SnapshotChunk;
 import tideline.sync.CatchUpMethod;
 import tideline.sync.Event;
+import tideline.sync.Role;
 import tideline.sync.local.Context;
 import tideline.sync.local.Pace;
 import tideline.sync.wire.Message.Chunk;
@@ -97,17 +98,18 @@ final class SnapshotSender implements Transfer {
     @Override
     public void pump() {
         Snapshot from = snapshot;
-        if (from == null || reading || finished || awaitsPeer()) {
+        if (from == null || reading || finished || !window.hasRoom() || !peer.isWritable()) {
             return;
         }
         if (nextChunk < from.chunks().count()) {
-            if (source.snapshotSlots().admits(this)) {
+            if (source.scheduler().admits(this)) {
                 reading = true;
                 from.chunks().read(nextChunk, chunk -> send(from, chunk));
             }
         } else if (from.isComplete()) {
             finished = true;
-            source.snapshotSlots().leave(this);
+            // A delta follows, which keeps this place in the queue.
+            source.scheduler().interrupt(this);
             peer.send(new SnapshotSent(request.stream()));
         }
     }
@@ -127,9 +129,8 @@ final class SnapshotSender implements Transfer {
 
     @Override
     public void renewLease() {
-        boolean waitsForUs = snapshot == null
-                || snapshot.isBeingMade()
-                || source.snapshotSlots().isQueued(this);
+        boolean waitsForUs =
+                snapshot == null || snapshot.isBeingMade() || source.scheduler().isQueued(this);
         if (window.isOpen() && (waitsForUs || context.nowMillis() - confirmedMillis < STALL_MILLIS)) {
             source.leases().hold(peer.name(), leasedFrom);
         }
@@ -141,13 +142,34 @@ final class SnapshotSender implements Transfer {
     }
 
     @Override
-    public long sentBytes() {
-        return window.sentBytes();
+    public Peer peer() {
+        return peer;
     }
 
     @Override
-    public boolean awaitsPeer() {
-        return !window.hasRoom() || !peer.isWritable();
+    public long stream() {
+        return request.stream();
+    }
+
+    @Override
+    public long confirmedBytes() {
+        return window.confirmedBytes();
+    }
+
+    @Override
+    public long bytesLeft() {
+        int chunks = snapshot == null ? 0 : snapshot.chunks().count();
+        return snapshot == null || chunks == 0 ? 0 : snapshot.chunks().sizeBytes() * (chunks - nextChunk) / chunks;
+    }
+
+    @Override
+    public boolean isUrgent() {
+        return peer.role() == Role.DEPOT;
+    }
+
+    @Override
+    public boolean isReading() {
+        return reading;
     }
 
     @Override
@@ -166,7 +188,7 @@ final class SnapshotSender implements Transfer {
     public void close() {
         finished = true;
         source.snapshots().leave(this);
-        source.snapshotSlots().leave(this);
+        source.scheduler().interrupt(this);
         if (snapshot != null) {
             snapshot.release();
         }

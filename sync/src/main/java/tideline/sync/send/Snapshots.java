@@ -10,7 +10,6 @@ import tideline.clock.Tag;
 import tideline.log.Disk;
 import tideline.record.DiskFullException;
 import tideline.store.PreparedSnapshot;
-import tideline.store.SnapshotCost;
 import tideline.store.SnapshotReader;
 import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
@@ -87,10 +86,18 @@ public final class Snapshots {
     }
 
     /** What a snapshot would cost for a peer that holds this. */
-    void estimate(Coverage held, Consumer<SnapshotCost> then) {
+    void estimate(Coverage held, Consumer<SnapshotChooser.Choice> then) {
         ClockMap base = context.store().applied().meet(held);
         boolean mayCompact = mayCompact();
-        context.loop().offload(Lane.BULK, () -> mayCompact ? chooser.costFor(base) : SnapshotChooser.NEVER, then);
+        context.loop().offload(Lane.BULK, () -> mayCompact ? chooser.estimate(base) : SnapshotChooser.NEVER, then);
+    }
+
+    /** Scans go one at a time, so this is true only if the peer can share one, or if no other is wanted. */
+    boolean delaysNobody(Coverage held) {
+        return snapshots.stream().anyMatch(snapshot -> snapshot.suits(held) && snapshot.isWorthSharing(held))
+                || (waiting.isEmpty()
+                        && snapshots.stream()
+                                .noneMatch(snapshot -> snapshot.isBeingMade() && !snapshot.isUnusedFor(0)));
     }
 
     void await(SnapshotSender sender) {

@@ -6,6 +6,7 @@ import tideline.sync.local.Counters;
 import tideline.sync.local.KnownDepots;
 import tideline.sync.local.Leases;
 import tideline.sync.local.Upkeep;
+import tideline.sync.uplink.Scheduler;
 
 /** What all of a replica's outbound streams share. */
 public record Source(
@@ -15,8 +16,7 @@ public record Source(
         Confirmations confirmations,
         Upkeep upkeep,
         KnownDepots depots,
-        Admission deltaSlots,
-        Admission snapshotSlots,
+        Scheduler scheduler,
         Feed feed,
         Snapshots snapshots) {
 
@@ -34,8 +34,7 @@ public record Source(
                 confirmations,
                 upkeep,
                 depots,
-                new Admission(context, context.tuning().deltaSlots()),
-                new Admission(context, context.tuning().snapshotSlots()),
+                new Scheduler(context, counters),
                 new Feed(context, confirmations),
                 new Snapshots(context, depots));
     }

@@ -51,6 +51,13 @@ final class SpooledChunks implements ChunkSource {
     }
 
     @Override
+    public long sizeBytes() {
+        return places.isEmpty()
+                ? 0
+                : places.getLast().offset() + places.getLast().length();
+    }
+
+    @Override
     public void read(int number, Consumer<SnapshotChunk> then) {
         Place place = places.get(number);
         jobs++;

@@ -1,14 +1,12 @@
 package tideline.sync.send;
 
 import org.jspecify.annotations.Nullable;
+import tideline.sync.uplink.Sender;
 
 /** The sending of what a verdict promised. */
-sealed interface Transfer permits DeltaSender, SnapshotSender {
+sealed interface Transfer extends Sender permits DeltaSender, SnapshotSender {
     /** A receiver that confirms nothing for this long stops renewing its lease. */
     long STALL_MILLIS = 300_000;
-
-    /** Sends more, if there is more and there is room. */
-    void pump();
 
     void onAck(long messages);
 
@@ -17,11 +15,6 @@ sealed interface Transfer permits DeltaSender, SnapshotSender {
 
     /** Whether it can go no further, so that the receiver must ask again. */
     boolean isStuck();
-
-    long sentBytes();
-
-    /** Whether it could send no more just now, because its window or its socket is full. */
-    boolean awaitsPeer();
 
     long missingWrites();
 

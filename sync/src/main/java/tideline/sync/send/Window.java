@@ -27,7 +27,7 @@ public final class Window<T> {
     private long limitBytes;
     private long unconfirmedBytes;
     private long confirmedMessages;
-    private long sentBytes;
+    private long confirmedBytes;
     private boolean open;
 
     Window(long minBytes) {
@@ -48,8 +48,8 @@ public final class Window<T> {
         return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES;
     }
 
-    long sentBytes() {
-        return sentBytes;
+    long confirmedBytes() {
+        return confirmedBytes;
     }
 
     boolean isEmpty() {
@@ -59,7 +59,6 @@ public final class Window<T> {
     void sent(long payloadBytes, long nowMillis, T note) {
         unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, nowMillis, note));
         unconfirmedBytes += payloadBytes + MESSAGE_BYTES;
-        sentBytes += payloadBytes + MESSAGE_BYTES;
     }
 
     void confirm(long messages, long nowMillis, Consumer<T> each) {
@@ -72,6 +71,7 @@ public final class Window<T> {
             long growth = spareMillis > 0 ? sent.bytes() * spareMillis / PROMPT_MILLIS : -sent.bytes() / 2;
             limitBytes = Math.clamp(limitBytes + growth, minBytes, MAX_BYTES);
             unconfirmedBytes -= sent.bytes();
+            confirmedBytes += sent.bytes();
             each.accept(sent.note());
         }
     }

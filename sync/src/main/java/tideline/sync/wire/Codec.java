@@ -11,12 +11,12 @@ import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
-import tideline.store.SnapshotCost;
 import tideline.sync.Role;
 import tideline.sync.State;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Ancestry;
 import tideline.sync.wire.Message.AncestryWanted;
+import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.Common;
@@ -34,6 +34,7 @@ import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
@@ -43,6 +44,8 @@ import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Message.WaitQuoted;
+import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Message.Writes;
 
 /**
@@ -161,13 +164,21 @@ public final class Codec {
             case PlanChosen m ->
                 out.oneByte('b').varLong(m.stream()).oneByte(m.plan().ordinal());
             case KeyReached m -> out.oneByte('c').varLong(m.stream()).sized(m.key());
-            case EstimateWanted m ->
+            case EstimateWanted m -> {
                 m.newest().writeChanges(sent.last, out.oneByte('d').varLong(m.stream()));
-            case Estimate m ->
-                out.oneByte('e')
-                        .varLong(m.stream())
-                        .varLong(m.cost().sizeBytes())
-                        .varLong(m.cost().makeMillis());
+                m.delta().writeTo(out);
+            }
+            case Estimate m -> {
+                out.oneByte('e').varLong(m.stream()).oneByte(m.decision().ordinal());
+                out.varLong(m.bytesPerSecond()).varLong(m.deltaMillis()).varLong(m.compactedMillis());
+            }
+            case Queued m -> {
+                out.oneByte('p').varLong(m.stream()).varLong(m.place());
+                out.varLong(m.startsInMillis()).bool(m.mayLookElsewhere());
+            }
+            case Arrived m -> out.oneByte('s').varLong(m.bytes());
+            case WaitWanted m -> m.newest().writeTo(out.oneByte('q'));
+            case WaitQuoted m -> out.oneByte('r').varLong(m.waitMillis()).bool(m.needsSnapshot());
             case PrefixHeld m -> m.writeTo(out.oneByte('j'));
             case Continuation m -> {
                 m.prefix().writeTo(out.oneByte('k')).sized(m.header());
@@ -210,8 +221,13 @@ public final class Codec {
             case 'a' -> new Resume(count(in), Progress.readFrom(received.last, in), in.bool());
             case 'b' -> new PlanChosen(count(in), readEnum(in, Plan.values()));
             case 'c' -> new KeyReached(count(in), Progress.readKey(in));
-            case 'd' -> new EstimateWanted(count(in), readMap(received.last, in));
-            case 'e' -> new Estimate(count(in), new SnapshotCost(count(in), count(in)));
+            case 'd' -> new EstimateWanted(count(in), readMap(received.last, in), DeltaCost.readFrom(in));
+            case 'e' ->
+                new Estimate(count(in), readEnum(in, Estimate.Decision.values()), count(in), count(in), count(in));
+            case 'p' -> new Queued(count(in), (int) in.upTo(Integer.MAX_VALUE), count(in), in.bool());
+            case 's' -> new Arrived(count(in));
+            case 'q' -> new WaitWanted(bounded(ClockMap.readFrom(in)));
+            case 'r' -> new WaitQuoted(count(in), in.bool());
             case 'f' -> new ReclaimedMap(bounded(ClockMap.readFrom(in)));
             case 'j' -> PrefixHeld.readFrom(in);
             case 'k' -> Continuation.readFrom(in);

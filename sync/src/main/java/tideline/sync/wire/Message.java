@@ -10,7 +10,6 @@ import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.Key;
-import tideline.store.SnapshotCost;
 import tideline.sync.Role;
 import tideline.sync.State;
 
@@ -186,6 +185,18 @@ public sealed interface Message {
     @Since(3)
     record HeldByDepots(ClockMap map) implements Message {}
 
+    /** How many bytes have reached the sender on this link while it had a backlog, whole messages or not. */
+    @Since(3)
+    record Arrived(long bytes) implements Message {}
+
+    /** Asks, after the greetings and in place of a {@link Holding}, how long a train with this map would wait. */
+    @Since(3)
+    record WaitWanted(ClockMap newest) implements Message {}
+
+    /** @param needsSnapshot whether that map is below the sender's cutoff */
+    @Since(3)
+    record WaitQuoted(long waitMillis, boolean needsSnapshot) implements Message {}
+
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {
         long stream();
@@ -206,9 +217,9 @@ public sealed interface Message {
     @Since(3)
     record Resume(long stream, Progress progress, boolean compacted) implements ToSource {}
 
-    /** Asks, in the middle of a delta, what the rest would cost if it were compacted. */
+    /** Asks, in the middle of a delta that seems too slow, whether the rest should come compacted. */
     @Since(3)
-    record EstimateWanted(long stream, ClockMap newest) implements ToSource {}
+    record EstimateWanted(long stream, ClockMap newest, DeltaCost delta) implements ToSource {}
 
     /** Parents before children, over as many messages as it takes. */
     record Ancestry(long stream, List<Clock> clocks, boolean last) implements ToSource {}
@@ -227,7 +238,7 @@ public sealed interface Message {
 
     /**
      * @param relayedWrites how many of the missing writes are not the source's own
-     * @param busy whether the requester would do better at another depot
+     * @param busy sent a train of version 2 to its next depot. It is now always false, and ignored: see {@link Queued}.
      */
     record Ruling(long stream, Verdict verdict, long relayedWrites, long logEnd, boolean busy) implements ToRequester {}
 
@@ -251,8 +262,29 @@ public sealed interface Message {
     @Since(3)
     record PlanChosen(long stream, Plan plan) implements ToRequester {}
 
+    /** The source's decision on an {@link EstimateWanted}. The figures are 0 if it did not get as far as them. */
     @Since(3)
-    record Estimate(long stream, SnapshotCost cost) implements ToRequester {}
+    record Estimate(long stream, Decision decision, long bytesPerSecond, long deltaMillis, long compactedMillis)
+            implements ToRequester {
+        public enum Decision {
+            COMPACT,
+            /** The link may only be crowded, or a scan would delay others. That can change in a moment. */
+            NOT_NOW,
+            NOT_QUICKER
+        }
+    }
+
+    /**
+     * The source is holding the stream back while it serves others.
+     *
+     * @param place from 1, or 0 once the wait is over
+     * @param mayLookElsewhere whether it is this train's turn to ask its other depots how long it would wait there
+     */
+    @Since(3)
+    record Queued(long stream, int place, long startsInMillis, boolean mayLookElsewhere) implements ToRequester {
+        /** A move to another depot costs a handshake, and the estimates are rough. */
+        public static final long LEAST_GAIN_MILLIS = 3_000;
+    }
 
     record SnapshotSent(long stream) implements ToRequester {}
 

@@ -28,6 +28,9 @@ public interface Peer {
 
     boolean isWritable();
 
+    /** How many bytes the peer last said had reached it on this link. See {@link Message.Arrived}. */
+    long arrivedBytes();
+
     /** How fast the link can bring bytes from the peer, however busy either end is. Empty while that is not known. */
     OptionalLong linkBytesPerSecond();
 

@@ -32,6 +32,7 @@ public record Placement(
         List<String> hosts,
         int index,
         int firstPort,
+        boolean depotsAlone,
         Path data,
         Releases releases,
         @Nullable Authority authority) {
@@ -45,7 +46,7 @@ public record Placement(
 
     /** This host's replicas, wired but not started. */
     List<Member> members(Scenario scenario) throws IOException {
-        List<List<String>> shares = scenario.layout().shareOut(hosts.size());
+        List<List<String>> shares = scenario.layout().shareOut(hosts.size(), depotsAlone);
         Map<String, InetSocketAddress> addresses = new HashMap<>();
         for (int host = 0; host < hosts.size(); host++) {
             List<String> share = shares.get(host);

@@ -73,15 +73,19 @@ public record Layout(List<Integer> trainsOfDepots) {
         return peers.distinct().map(depot -> DEPOT + (depot + 1)).toList();
     }
 
-    /** Which replicas each host runs: the depots evenly spaced, then each train on the least loaded host. */
-    public List<List<String>> shareOut(int hosts) {
+    /**
+     * Which replicas each host runs: the depots evenly spaced, then each train on the least loaded host.
+     *
+     * @param depotsAlone whether to keep trains off the depots' hosts, as when those hosts' links are capped
+     */
+    public List<List<String>> shareOut(int hosts, boolean depotsAlone) {
         List<List<String>> shares =
                 Stream.<List<String>>generate(ArrayList::new).limit(hosts).toList();
         int[] load = new int[hosts];
         for (int depot = 0; depot < depots(); depot++) {
             int host = depot * hosts / depots();
             shares.get(host).add(DEPOT + (depot + 1));
-            load[host] += DEPOT_WEIGHT;
+            load[host] += depotsAlone ? trains() : DEPOT_WEIGHT;
         }
         PriorityQueue<Integer> lightestFirst = new PriorityQueue<>(
                 Comparator.<Integer>comparingInt(host -> load[host]).thenComparing(host -> host));

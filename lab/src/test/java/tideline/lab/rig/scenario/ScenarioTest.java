@@ -55,7 +55,7 @@ class ScenarioTest {
     void everyReplicaIsOnExactlyOneHost() {
         Layout layout = new Layout(60, 2340);
         List<String> placed =
-                layout.shareOut(149).stream().flatMap(List::stream).toList();
+                layout.shareOut(149, false).stream().flatMap(List::stream).toList();
 
         assertEquals(2400, placed.size());
         assertEquals(Set.copyOf(layout.replicas()), Set.copyOf(placed));

@@ -1,0 +1,253 @@
+package tideline.lab.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
+import tideline.sync.CatchUpMode;
+import tideline.sync.Event;
+import tideline.sync.State;
+import tideline.sync.Status;
+import tideline.sync.Tuning;
+
+/**
+ * Twenty trains return together, each of which would take 6 s alone. The depot's link carries three or four at once, so
+ * with equal shares all would take 35 s. Times are the simulator's own, and so are the same on any machine.
+ */
+class DepotLinkTest extends Script {
+    private static final int TRAINS = 20;
+    private static final Route SLOW = new Route(10, 3, 1_200);
+
+    private static final Duration SECOND_DEPOTS_RETENTION = Duration.ofMinutes(2);
+
+    private Storm storm;
+    private Machine depot;
+    private List<Machine> trains;
+
+    @RepeatedTest(1)
+    void mostAreCurrentFarSoonerThanWithEqualSharesAndTheLastHardlyLater() {
+        leave(Storm.TUNING, 10);
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+
+        List<Double> seconds = returnTogether();
+
+        assertTrue(mean(seconds) < 25, seconds::toString);
+        assertTrue(seconds.getLast() < 40, seconds::toString);
+        finish();
+    }
+
+    /** Each one's share of the link would take over 45 s. */
+    @RepeatedTest(1)
+    void aCrowdedLinkCausesNoCompactingEvenIfItsRateIsHalved() {
+        leave(Storm.TUNING, 20);
+        SharedLink link = storm.cap("depot-1", Storm.DEPOT_RATE);
+        fleet.timeline().after(15_000, () -> link.setRate(Storm.DEPOT_RATE / 2));
+
+        List<Double> seconds = returnTogether();
+
+        assertFalse(wasReported(Event.SwitchedToCompacted.class));
+        assertTrue(mean(seconds) < 0.6 * seconds.getLast(), seconds::toString);
+    }
+
+    @RepeatedTest(1)
+    void uploadsAndLiveStreamsDoNotWaitAndTheWaitingKnowTheirPlace() {
+        leave(Storm.TUNING, 10);
+        trains.forEach(train -> save(train, 6));
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+        storm.bringBack(trains, 0);
+        fleet.runFor(ofSeconds(5));
+
+        assertTrue(trains.stream().allMatch(train -> train.status().unsentWrites() == 0));
+        List<Machine> waiting = trains.stream()
+                .filter(train -> linkOf(train).queuePlace() != null)
+                .sorted(Comparator.comparing(train -> linkOf(train).queuePlace()))
+                .toList();
+        assertTrue(waiting.size() > TRAINS / 2);
+        assertEquals(
+                IntStream.rangeClosed(1, waiting.size()).boxed().toList(),
+                waiting.stream().map(train -> linkOf(train).queuePlace()).toList());
+        assertEquals(TRAINS, depot.status().uplink().backlogs().size());
+
+        long expectedMillis =
+                fleet.nowMillis() + 1000 * linkOf(waiting.getLast()).startsInSeconds();
+        fleet.runUntil(() -> {
+            assertEquals(State.CURRENT, fleet.at("writer").state());
+            return linkOf(waiting.getLast()).queuePlace() == null;
+        });
+        assertEquals((double) expectedMillis, (double) fleet.nowMillis(), 6_000);
+    }
+
+    @RepeatedTest(1)
+    void aShortGapOvertakesLongOnesThatHaveBeenWaiting() {
+        leave(Storm.TUNING, 20);
+        List<Machine> brief = storm.addTrains(1, "depot-1");
+        runUntilCaughtUp(brief.getFirst());
+        storm.leave(brief);
+        storm.miss(1);
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+        storm.bringBack(trains, 0);
+        fleet.runFor(ofSeconds(20));
+
+        storm.bringBack(brief, 0);
+        storm.awaitAllCurrent();
+
+        assertTrue(storm.secondsOf(brief.getFirst()) < 6);
+    }
+
+    @RepeatedTest(1)
+    void aLongGapIsNotPassedOverForAsLongAsShorterOnesKeepComing() {
+        fleet.catchUp(CatchUpMode.EXACT);
+        gather(Storm.TUNING, "depot-1");
+        List<Machine> longest = trains.subList(0, 1);
+        List<Machine> others = trains.subList(1, TRAINS);
+        storm.leave(longest);
+        storm.miss(10);
+        storm.leave(others);
+        storm.miss(10);
+        storm.cap("depot-1", 75);
+
+        storm.bringBack(others, 80_000);
+        fleet.runFor(ofSeconds(10));
+        storm.bringBack(longest, 0);
+        storm.awaitAllCurrent();
+
+        assertTrue(storm.secondsOf(longest.getFirst()) < 80, "by size alone it would be last, after two minutes");
+    }
+
+    @RepeatedTest(1)
+    void trainsOnSlowLinksHoldUpNobodyAndTheyAloneComeCompacted() {
+        leave(Storm.TUNING, 10);
+        List<Machine> slow = trains.subList(0, TRAINS / 4);
+        slow.forEach(train -> fleet.network().setRoute(depot, train, SLOW));
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+
+        returnTogether();
+
+        for (Machine train : trains) {
+            assertEquals(slow.contains(train) ? 1 : 0, train.status().received().compacted());
+            assertTrue(slow.contains(train) || storm.secondsOf(train) < 34);
+        }
+    }
+
+    @RepeatedTest(1)
+    void whereTheDepotsLinkHasRoomNobodyWaitsForLong() {
+        leave(Storm.TUNING, 10);
+
+        assertTrue(returnTogether().getLast() < 10);
+    }
+
+    @RepeatedTest(1)
+    void trainsThatAreAllOnSlowLinksAreServedTogether() {
+        leave(Storm.TUNING, 1);
+        trains.forEach(train -> fleet.network().setRoute(depot, train, SLOW));
+
+        List<Double> seconds = returnTogether();
+
+        assertTrue(seconds.getLast() < seconds.getFirst() + 8, seconds::toString);
+    }
+
+    @RepeatedTest(1)
+    void aDepotKeepsToTheRateThatItsOperatorStated() {
+        leave(Storm.TUNING.withUplink(Storm.DEPOT_RATE * 1000), 10);
+        SharedLink meter = storm.cap("depot-1", 100 * Storm.DEPOT_RATE);
+        storm.bringBack(trains, 0);
+        fleet.runFor(ofSeconds(5));
+        long before = meter.outward().carriedBytes();
+
+        fleet.runFor(ofSeconds(20));
+
+        double share = (meter.outward().carriedBytes() - before) / (20_000.0 * Storm.DEPOT_RATE);
+        assertTrue(share > 0.9 && share <= 1, share + " of the rate");
+        assertTrue(trains.stream().anyMatch(train -> linkOf(train).queuePlace() != null));
+        assertTrue(mean(storm.awaitAllCurrent()) < 26);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aboutHalfMoveToADepotWithRoomAndNoneMovesBack() {
+        leaveTwoDepots();
+        List<Machine> moved = new ArrayList<>();
+        fleet.listen((machine, event) -> {
+            if (event instanceof Event.SentOn) {
+                moved.add(machine);
+            }
+            assertFalse(event.equals(new Event.StateChanged(State.OFFLINE)), "it moves without a break");
+        });
+
+        List<Double> seconds = returnTogether();
+
+        assertEquals(TRAINS / 2.0, moved.size(), 3);
+        assertEquals(moved.size(), moved.stream().distinct().count());
+        assertTrue(seconds.getLast() < 26, seconds::toString);
+        finish();
+    }
+
+    @RepeatedTest(1)
+    void aDepotThatIsOutOfReachCostsATrainNothing() {
+        Machine other = leaveTwoDepots();
+        trains.forEach(train -> fleet.network().separate(train, other));
+
+        assertTrue(returnTogether().getLast() < 41);
+        assertFalse(wasReported(Event.SentOn.class));
+    }
+
+    @RepeatedTest(1)
+    void noTrainMovesToADepotThatCouldGiveItOnlyASnapshot() {
+        gather(Storm.TUNING, "depot-1", "depot-2");
+        storm.leave(trains);
+        storm.miss(10);
+        fleet.runFor(SECOND_DEPOTS_RETENTION.multipliedBy(3));
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+
+        returnTogether();
+
+        assertFalse(wasReported(Event.SentOn.class));
+    }
+
+    private void gather(Tuning tuning, String... depots) {
+        storm = new Storm(fleet, tuning);
+        depot = fleet.at("depot-1");
+        trains = storm.addTrains(TRAINS, depots);
+        if (depots.length > 1) {
+            fleet.limitLogs(new LogLimits(SECOND_DEPOTS_RETENTION.toMillis(), 1 << 30, 16_000));
+            fleet.addDepot("depot-2", "depot-1");
+        }
+        fleet.converge();
+    }
+
+    private void leave(Tuning tuning, int minutes) {
+        gather(tuning, "depot-1");
+        storm.leave(trains);
+        storm.miss(minutes);
+    }
+
+    /** Returns the second. */
+    private Machine leaveTwoDepots() {
+        gather(Storm.TUNING, "depot-1", "depot-2");
+        storm.leave(trains);
+        storm.miss(10);
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+        storm.cap("depot-2", Storm.DEPOT_RATE);
+        return fleet.at("depot-2");
+    }
+
+    private List<Double> returnTogether() {
+        storm.bringBack(trains, 1_000);
+        return storm.awaitAllCurrent();
+    }
+
+    private static double mean(List<Double> seconds) {
+        return seconds.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
+    }
+
+    private static Status.Link linkOf(Machine train) {
+        return train.status().links().getFirst();
+    }
+}

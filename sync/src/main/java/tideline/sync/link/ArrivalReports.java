@@ -1,0 +1,50 @@
+package tideline.sync.link;
+
+import tideline.sync.local.Context;
+import tideline.sync.wire.Message.Arrived;
+import tideline.sync.wire.Peer;
+
+/**
+ * One link's {@link Arrived} messages, by which a depot measures its link. Nothing else shows it: a confirmation waits for
+ * a whole message and a disk, and a socket takes megabytes at once if a proxy is behind it.
+ */
+final class ArrivalReports {
+    /** A tenth of the period over which the depot measures. */
+    private static final long INTERVAL_MILLIS = 50;
+
+    /** So that heartbeats alone are not reported, and the reports never fill a slow link. */
+    private static final long FEWEST_BYTES = 256;
+
+    private final Context context;
+    private final Peer peer;
+    private long arrivedHere;
+    private long reported;
+    private long nextReportMillis = Long.MIN_VALUE;
+    private long atPeer;
+
+    ArrivalReports(Context context, Peer peer) {
+        this.context = context;
+        this.peer = peer;
+    }
+
+    /** Counts only while there is a backlog, since a depot measures nothing else. */
+    void onBytes(int count, long missingWrites) {
+        if (missingWrites <= context.tuning().liveWrites() || !peer.canTake(Arrived.class)) {
+            return;
+        }
+        arrivedHere += count;
+        if (context.nowMillis() >= nextReportMillis && arrivedHere - reported >= FEWEST_BYTES) {
+            nextReportMillis = context.nowMillis() + INTERVAL_MILLIS;
+            reported = arrivedHere;
+            peer.send(new Arrived(reported));
+        }
+    }
+
+    void on(Arrived report) {
+        atPeer = Math.max(atPeer, report.bytes());
+    }
+
+    long atPeer() {
+        return atPeer;
+    }
+}

@@ -1,0 +1,113 @@
+package tideline.sync.uplink;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+
+/**
+ * Finds how many transfers it takes to fill a depot's link, from nothing but the rates that they get.
+ *
+ * <p>It is BBR's method, with transfers in place of packets. The link's <em>capacity</em> is the most that all of them
+ * have lately got together, and the <em>uncrowded rate</em> is what one gets when the link is not full. The first over
+ * the second just fills the link, and somewhat more than that are let run. If the link has room the capacity then
+ * rises, and so do they. If it is full, the surplus covers for one that stalls. A full link hides the uncrowded rate, so
+ * now and then a <em>probe</em> runs too few for a second.
+ */
+final class CapacityEstimator {
+    private static final double GAIN = Double.parseDouble(System.getProperty("tideline.gain", "1.4"));
+    private static final double GROWING_GAIN = 2;
+    private static final double PROBING_GAIN = 0.75;
+    private static final double ROOMY_SHARE = 0.8;
+
+    /** A change of less than this factor is taken for noise. */
+    private static final double NOISE = 1.15;
+
+    private static final int CAPACITY_PERIODS = 6;
+    private static final int PERIODS_BETWEEN_PROBES = 60;
+
+    /** Those that were stopped may go on draining for a second or two. */
+    private static final int LONGEST_PROBE_PERIODS = 6;
+
+    /**
+     * One period's rates, in bytes a second.
+     *
+     * @param typical of the transfer that the average byte belonged to, so that slow ones count for little
+     */
+    record Sample(double total, double typical) {
+        /** How many typical transfers the total comes to. */
+        double load() {
+            return total / typical;
+        }
+    }
+
+    private final Deque<Sample> recent = new ArrayDeque<>();
+    private Sample fullest = new Sample(0, 1);
+    private double uncrowdedRate = 1;
+    private int periodsUntilProbe = PERIODS_BETWEEN_PROBES;
+    private boolean growing;
+    private boolean hasRoom;
+
+    void add(Sample sample) {
+        growing = sample.total() > NOISE * capacity();
+        // If the link had shrunk, or other traffic had taken it, each transfer would have slowed as well.
+        boolean hasFewer = NOISE * sample.load() < fullest.load() && NOISE * sample.typical() > fullest.typical();
+        boolean hadRoom = hasRoom;
+        hasRoom = hasFewer && sample.total() < ROOMY_SHARE * capacity();
+        periodsUntilProbe--;
+        if (sample.load() < NOISE || (hasRoom && hadRoom)) {
+            uncrowdedRate = Math.max(
+                    sample.typical(), recent.isEmpty() ? 0 : recent.getLast().typical());
+            periodsUntilProbe = PERIODS_BETWEEN_PROBES;
+        } else if (hasFewer && !hasRoom && sample.typical() > NOISE * uncrowdedRate) {
+            // Fewer transfers still fill the link, so fewer yet may be faster yet.
+            periodsUntilProbe = 0;
+        } else if (periodsUntilProbe <= -LONGEST_PROBE_PERIODS) {
+            periodsUntilProbe = PERIODS_BETWEEN_PROBES;
+        }
+        uncrowdedRate = Math.max(uncrowdedRate, sample.typical());
+        recent.addLast(sample);
+        if (recent.size() > CAPACITY_PERIODS) {
+            recent.removeFirst();
+        }
+        fullest = recent.stream().max(Comparator.comparingDouble(Sample::total)).orElseThrow();
+    }
+
+    /** In bytes a second. It is less than the link's rate by what the live streams take, or if too few want to send. */
+    double capacity() {
+        return fullest.total();
+    }
+
+    double uncrowdedRate() {
+        return uncrowdedRate;
+    }
+
+    /** How many whole transfers should run. */
+    int transfers() {
+        double filling = capacity() / uncrowdedRate;
+        return Math.max(
+                1, (int) (isProbing() ? PROBING_GAIN * filling : Math.ceil((growing ? GROWING_GAIN : GAIN) * filling)));
+    }
+
+    /**
+     * How fast one transfer would go if it had the link to itself. Where that is in doubt, it errs high.
+     *
+     * @param measured the rate that it gets
+     * @param atLeast what a typical one must be allowed, for a reason that is not known here
+     * @param allSent the rate of all that crosses the link, live streams included
+     */
+    double ownRate(double measured, double atLeast, double allSent) {
+        Sample last = recent.isEmpty() ? fullest : recent.getLast();
+        if (2 * measured < last.typical()) {
+            // A full link is shared equally, so it is its own that holds this one back.
+            return measured;
+        }
+        boolean isCrowded = last.load() >= NOISE && NOISE * last.typical() < uncrowdedRate;
+        boolean oneFillsIt = isCrowded && capacity() < 2 * uncrowdedRate;
+        double uncrowded = oneFillsIt || isProbing() ? Math.max(capacity(), allSent) : isCrowded ? uncrowdedRate : 0;
+        return Math.max(measured, Math.max(uncrowded, atLeast));
+    }
+
+    private boolean isProbing() {
+        return periodsUntilProbe <= 0;
+    }
+}
