@@ -47,17 +47,11 @@ final class DeliveryWatch {
         upload = new Awaited();
     }
 
-    /**
-     * What is wrong, in words, or null if nothing is.
-     *
-     * @param awaitsBacklog whether the fetcher, or this train, is known to be working through a backlog or queued for one
-     */
+    /** What is wrong, in words, or null if nothing is. */
     @Nullable
-    String check(ClockMap heldByDepot, boolean awaitsBacklog) {
+    String check(ClockMap heldByDepot) {
         long nowMillis = context.nowMillis();
-        if (awaitsBacklog) {
-            download = new Awaited();
-        } else if (download.stalledMillis(heldByDepot, context.coverage(context.newest()), nowMillis)
+        if (download.stalledMillis(heldByDepot, context.coverage(context.newest()), nowMillis)
                 >= DOWNLOAD_PATIENCE_MILLIS) {
             return "the depot's writes are not arriving";
         }

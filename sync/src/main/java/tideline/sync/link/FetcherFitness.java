@@ -34,7 +34,7 @@ record FetcherFitness(Upstream asRoot, boolean canServe, boolean isDeepInSnapsho
         }
         Inbound inbound = depot.inbound();
         boolean isYoung = depot.link().ageMillis() < YOUNG_LINK_MILLIS;
-        long missing = Math.max(inbound.missingWrites(), depot.heard().missingFromMap());
+        long missing = Math.max(depot.backlogWrites(), depot.heard().missingFromMap());
         // The greeting spares a whole yard from finding out, one after another, that each needs a snapshot.
         boolean takesSnapshot = inbound.method() == null
                 ? isYoung && missing > 0 && depot.heard().holding().needsSnapshot()

@@ -107,9 +107,11 @@ final class NeighbourTree {
             watch.restart();
             return;
         }
-        boolean awaitsBacklog = parent.upstream().backlog() > 0
-                || parent.session().inbound().missingWrites() > context.tuning().liveWrites();
-        if (watch.check(depot.heard().holding().newest(), awaitsBacklog) instanceof String problem) {
+        if (parent.hasBacklogAhead(context.tuning().liveWrites())) {
+            // What this train waits for may be anywhere in that, and the fetcher may be queued at its depot.
+            watch.restart();
+        }
+        if (watch.check(depot.heard().holding().newest()) instanceof String problem) {
             avoid(parent.upstream().root());
             phase = leave(problem);
         } else if (parent.upstream().backlog() == 0 || !parent.isRootWithFirstChild(context.name())) {

@@ -53,6 +53,11 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
         return place.children().contains(child);
     }
 
+    /** Whether more than a live stream's worth is on its way, in either direction, at the root or on this link. */
+    boolean hasBacklogAhead(long liveWrites) {
+        return upstream.backlog() > 0 || session.backlogWrites() > liveWrites;
+    }
+
     boolean isRootWithFirstChild(String child) {
         return upstream.path().size() == 1 && place.children().indexOf(child) == 0;
     }

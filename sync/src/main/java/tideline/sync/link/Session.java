@@ -229,6 +229,11 @@ final class Session implements Inbound.Link {
         }
     }
 
+    /** What the streams have yet to bring, in whichever direction that is more. */
+    long backlogWrites() {
+        return Math.max(inbound.missingWrites(), outbound.missingWrites());
+    }
+
     long mapSentMillis() {
         return mapSentMillis;
     }

@@ -11,7 +11,7 @@ import tideline.clock.MalformedException;
 /**
  * The way by which the fleet's writes reach a train among its neighbours, as in a path-vector routing protocol.
  *
- * @param backlog how far the root is behind its depot, in powers of two: 0 if it is level, and {@link #NO_DEPOT} if it
+ * @param backlog how far the root and its depot are apart, in powers of two: 0 if they are level, and {@link #NO_DEPOT} if it
  *     has none. It is coarse so that it is seldom news.
  * @param fetching whether the root is taking a delta from its depot already
  * @param path the trains' names, from the root to the one that offers this
