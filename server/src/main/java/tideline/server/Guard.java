@@ -16,6 +16,7 @@ import tideline.server.api.Tokens;
 import tideline.server.certs.Credentials;
 import tideline.server.certs.RevocationStore;
 import tideline.server.net.Address;
+import tideline.sync.Settings;
 import tideline.sync.host.Revocations;
 
 /** Keeps strangers out: refuses a start that would leave a door open, and holds the certificates and tokens. */
@@ -150,6 +151,11 @@ final class Guard {
             }
             for (String peer : config.replica().peers()) {
                 requireLoopback("--peer", Address.parse(peer));
+            }
+            for (String neighbour : config.replica().neighbours()) {
+                if (!neighbour.equals(Settings.AUTO)) {
+                    requireLoopback("--neighbour", Address.parse(neighbour));
+                }
             }
         }
         if (security.tokens() == null && !security.insecure() && !config.http().isLoopback()) {

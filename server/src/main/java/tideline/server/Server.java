@@ -35,12 +35,14 @@ import tideline.server.http.HttpService;
 import tideline.server.http.SpoolSpace;
 import tideline.server.net.Address;
 import tideline.server.net.IsolatedNetwork;
+import tideline.server.net.NeighbourDiscovery;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.Sockets;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.StoreDamagedException;
 import tideline.sync.Replica;
 import tideline.sync.Role;
+import tideline.sync.Settings;
 import tideline.sync.State;
 import tideline.sync.Storage;
 import tideline.sync.host.Host;
@@ -202,6 +204,14 @@ public final class Server implements AutoCloseable {
         loop.execute(this::watchFiles);
         loop.execute(this::tidyUntilDone);
         loop.execute(this::watchHost);
+        if (config.replica().neighbours().contains(Settings.AUTO)
+                && !config.security().isolated()) {
+            resources.add(new NeighbourDiscovery(
+                    peerPort == null ? null : (InetSocketAddress) peerPort.localAddress(),
+                    config.security().confinesLinks(),
+                    config.replica().fleet(),
+                    addresses -> loop.execute(() -> replica.neighboursFound(addresses))));
+        }
         if (peerPort != null) {
             peerPort.config().setAutoRead(true);
         }
