@@ -16,6 +16,8 @@ import picocli.CommandLine.Command;
             EveningReportCommand.class,
             VerdictsBench.class,
             StormBench.class,
+            YardBench.class,
+            TunnelBench.class,
             RestartsBench.class,
             SnapshotBench.class,
             SteadyBench.class,

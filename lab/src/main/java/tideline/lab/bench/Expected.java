@@ -53,9 +53,9 @@ final class Expected {
         }
     }
 
-    /** As {@link #prepared}, for a write that is made while clients write too. */
+    /** For a write that is made while clients write too. It is live, so a train may be current without it. */
     void fed(Write write) {
-        prepared(write);
+        recordOf(write.key()).prepared(write);
         saved(new Edit(write.op(), write.merge(), write.key(), write.fields(), List.of()), write.tag());
     }
 

@@ -128,6 +128,12 @@ final class Site implements AutoCloseable {
         return trainOn(Cores.ofDepot(0, options.trainCores), List.of(depot));
     }
 
+    /** A further link to a replica, which closes with the site. */
+    LinkProxy linkTo(ReplicaProcess replica) throws IOException {
+        links.add(LinkProxy.to(replica.spec().link()));
+        return links.getLast();
+    }
+
     List<ReplicaProcess> replicas() {
         return List.copyOf(replicas);
     }
@@ -189,9 +195,8 @@ final class Site implements AutoCloseable {
         int number = trains++;
         List<LinkProxy> own = new ArrayList<>();
         for (ReplicaProcess depot : depots) {
-            own.add(LinkProxy.to(depot.spec().link()));
+            own.add(linkTo(depot));
         }
-        links.addAll(own);
         own.forEach(LinkProxy::cut);
         ReplicaSpec spec = spec(Train.nameOf(number), Role.TRAIN)
                 .withPeers(own.stream().map(LinkProxy::address).toList());

@@ -19,7 +19,7 @@ import tideline.lab.fleet.Api;
         name = "demo",
         mixinStandardHelpOptions = true,
         description =
-                "Starts two depots and three trains, takes two trains through tunnels, and checks that all converge. Takes under a minute.")
+                "Starts two depots and four trains, takes the trains through tunnels, and checks that all converge. Takes under a minute.")
 public final class DemoCommand implements Callable<Integer> {
     private static final String INDEX = "{\"fields\":[\"line\",\"status\",\"logged_at\"]}";
 
@@ -33,7 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         long seed = new SecureRandom().nextLong(1L << 48);
         Path folder = Files.createTempDirectory("tideline-demo");
-        System.out.printf("Starting five replicas, each its own process, in %s (seed %d).%n", folder, seed);
+        System.out.printf("Starting six replicas, each its own process, in %s (seed %d).%n", folder, seed);
         try (CrewSite site = new CrewSite();
                 Railway railway = new Railway(folder, site.origin())) {
             railway.start();

@@ -3,6 +3,7 @@ package tideline.lab.demo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ final class Journey {
     private static final long POLL_MILLIS = 250;
     private static final long PATIENCE_MILLIS = 60_000;
     private static final String DEFECT = "/v1/records/defects/cracked-rail";
+    private static final String SHARED_DEFECT = "/v1/records/defects/loose-fishplate";
 
     private final Railway railway;
     private final Traffic traffic;
@@ -44,6 +46,7 @@ final class Journey {
         railway.radio("train-1").cut();
         railway.radio("train-2").cut();
         disagree();
+        shareInTunnel();
         leaveTunnel(
                 "train-1",
                 enteredMillis + SHORT_TUNNEL_SECONDS * 1000L,
@@ -59,6 +62,28 @@ final class Journey {
     private void disagree() throws IOException, InterruptedException {
         patch("train-1", DEFECT, "{\"status\":\"repaired\",\"crew\":7}");
         patch("train-2", DEFECT, "{\"status\":\"worse\",\"severity\":5}");
+    }
+
+    private void shareInTunnel() throws IOException, InterruptedException {
+        announce("train-3 and train-4 are neighbours. They enter a tunnel side by side, and lose their depot.");
+        List<String> pair = List.of("train-3", "train-4");
+        for (String train : pair) {
+            railway.radio(train).cut();
+            // Otherwise it would take ten seconds to conclude that its link is down.
+            railway.radio(train).reset();
+        }
+        watch();
+        String tag = patch("train-3", SHARED_DEFECT, "{\"status\":\"open\",\"what\":\"loose fishplate\"}");
+        long savedMillis = System.currentTimeMillis();
+        JsonNode seen = railway.replica("train-4")
+                .api()
+                .get(SHARED_DEFECT + "?timeout=20s&wait_for=" + tag)
+                .json();
+        tell(
+                "train-4",
+                "sees the defect that train-3 logged %d ms ago: %s"
+                        .formatted(System.currentTimeMillis() - savedMillis, seen.path("body")));
+        pair.forEach(train -> railway.radio(train).heal());
     }
 
     private void leaveTunnel(String train, long atMillis, String need) throws IOException, InterruptedException {
@@ -123,7 +148,11 @@ final class Journey {
 
     private static String describe(JsonNode status) {
         String state = status.path("state").asText();
-        JsonNode link = status.path("links").path(0);
+        JsonNode link = status.path("links")
+                .valueStream()
+                .filter(each -> each.path("peer").equals(status.path("source")))
+                .findFirst()
+                .orElse(MissingNode.getInstance());
         JsonNode received = status.path("received");
         boolean isTrain = status.path("role").asText().equals("train");
         if (isTrain && state.equals("catching-up") && link.hasNonNull("verdict")) {
@@ -133,6 +162,10 @@ final class Journey {
                             explain(link.path("verdict").asText()),
                             received.path("bytes").asLong() / 1000,
                             link.path("missing_writes").asLong());
+        }
+        if (isTrain && link.path("role").asText().equals("train")) {
+            return state + ", with its writes coming from its neighbour "
+                    + link.path("peer").asText();
         }
         return state.equals("current") && received.path("snapshots").asLong() > 0
                 ? "current, by way of a snapshot"

@@ -16,7 +16,7 @@ import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.fleet.Shape;
 import tideline.sync.Role;
 
-/** The demo's fleet: two linked depots, and three trains that each reach one of them over a slow radio. */
+/** The demo's fleet: two linked depots, and four trains that each reach one of them over a slow radio. The last two are neighbours. */
 final class Railway implements AutoCloseable {
     static final int RETENTION_SECONDS = 20;
 
@@ -39,6 +39,9 @@ final class Railway implements AutoCloseable {
         addTrain("train-1", first);
         addTrain("train-2", second);
         addTrain("train-3", second);
+        addTrain("train-4", second);
+        introduce(replica("train-3"), replica("train-4"));
+        introduce(replica("train-4"), replica("train-3"));
     }
 
     void start() throws IOException, InterruptedException {
@@ -79,6 +82,10 @@ final class Railway implements AutoCloseable {
         radio.shape(RADIO);
         radios.put(name, radio);
         add(spec(name, Role.TRAIN), radio.address());
+    }
+
+    private static void introduce(ReplicaProcess train, ReplicaProcess neighbour) {
+        train.respecify(spec -> spec.withNeighbours(List.of(neighbour.spec().link())));
     }
 
     private void add(ReplicaSpec spec, InetSocketAddress peer) {

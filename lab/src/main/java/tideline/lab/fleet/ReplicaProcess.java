@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,11 +107,11 @@ public final class ReplicaProcess implements AutoCloseable {
         Folders.copy(backup(), spec.data());
     }
 
-    /** Makes a replica that is down start next with another release's {@code bin/tideline}. */
+    /** Changes how a replica that is down will next be started. */
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time commands it.
-    public void runWith(Path launcher) {
+    public void respecify(UnaryOperator<ReplicaSpec> change) {
         requireDown();
-        spec = spec.withLauncher(launcher);
+        spec = change.apply(spec);
     }
 
     public ProcessHandle handle() throws IOException {

@@ -57,6 +57,12 @@ public record ReplicaSpec(
                 peers.stream().flatMap(peer -> Stream.of("--peer", text(peer))).toArray(String[]::new));
     }
 
+    public ReplicaSpec withNeighbours(List<InetSocketAddress> trains) {
+        return withFlags(trains.stream()
+                .flatMap(train -> Stream.of("--neighbour", text(train)))
+                .toArray(String[]::new));
+    }
+
     public ReplicaSpec listeningAt(InetSocketAddress address) {
         return new ReplicaSpec(name, role, data, http, address, flags, javaOptions, launcher);
     }

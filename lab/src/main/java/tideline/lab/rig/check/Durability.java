@@ -117,7 +117,8 @@ final class Durability {
     private boolean allPeersKeptTheirDisks(Saved saved) {
         return layout.replicas().stream()
                 .filter(other -> layout.peersOf(other).contains(saved.who())
-                        || layout.peersOf(saved.who()).contains(other))
+                        || layout.peersOf(saved.who()).contains(other)
+                        || layout.neighboursOf(saved.who()).contains(other))
                 .allMatch(peer -> keptItsDisk(peer, saved));
     }
 }

@@ -62,8 +62,8 @@ final class Member implements AutoCloseable {
             case WIPE -> process.wipe();
             case BACKUP -> process.backUp();
             case RESTORE -> process.restore();
-            case UPGRADE -> process.runWith(releases.tested());
-            case DOWNGRADE -> process.runWith(releases.previous());
+            case UPGRADE -> process.respecify(spec -> spec.withLauncher(releases.tested()));
+            case DOWNGRADE -> process.respecify(spec -> spec.withLauncher(releases.previous()));
             case CUT, DEAFEN, MUTE, FLAP, DEGRADE, HEAL, RESET, SHAPE, SHARE ->
                 throw new IllegalArgumentException(action + " is for links");
         }

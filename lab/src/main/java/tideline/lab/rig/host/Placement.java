@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
@@ -57,7 +58,9 @@ public record Placement(
         List<Member> members = new ArrayList<>();
         for (String name : shares.get(index)) {
             List<Wire> wires = new ArrayList<>();
-            for (String peer : scenario.layout().peersOf(name)) {
+            Layout layout = scenario.layout();
+            for (String peer : Stream.concat(layout.peersOf(name).stream(), layout.neighboursOf(name).stream())
+                    .toList()) {
                 wires.add(new Wire(name, peer, LinkProxy.to(Objects.requireNonNull(addresses.get(peer)))));
             }
             int port = Objects.requireNonNull(addresses.get(name)).getPort();
@@ -72,12 +75,20 @@ public record Placement(
         ReplicaSpec spec = ReplicaSpec.at(
                         name, Layout.role(name), data.resolve(name), ReplicaSpec.loopback(port + 1), link)
                 .withLauncher(releases.previous())
-                .withPeers(wires.stream().map(wire -> wire.proxy().address()).toList())
+                .withPeers(addressesOf(wires, Role.DEPOT))
+                .withNeighbours(addressesOf(wires, Role.TRAIN))
                 .withFlags(scenario.serveFlags().toArray(String[]::new))
                 .withFlags(tlsFlags(name))
                 .withJavaOptions(scenario.javaOptions().toArray(String[]::new));
         // In a real fleet no train takes cores from a depot, or from the network that the rig's proxies stand for.
         return spec.role() == Role.TRAIN ? spec.yielding() : spec;
+    }
+
+    private static List<InetSocketAddress> addressesOf(List<Wire> wires, Role peers) {
+        return wires.stream()
+                .filter(wire -> Layout.role(wire.peer()) == peers)
+                .map(wire -> wire.proxy().address())
+                .toList();
     }
 
     private String[] tlsFlags(String name) throws IOException {

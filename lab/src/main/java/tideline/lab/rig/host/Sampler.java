@@ -13,6 +13,8 @@ import tideline.lab.rig.history.Entry.Footprint;
 import tideline.lab.rig.history.Entry.Received;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.Entry.Served;
+import tideline.lab.rig.scenario.Layout;
+import tideline.sync.Role;
 
 /** Takes down what one replica costs, adding up its counters across restarts. */
 final class Sampler {
@@ -97,9 +99,11 @@ final class Sampler {
                         bytes(Direction.OUT)));
     }
 
+    /** By depot. What neighbours exchange crosses no radio. */
     private Map<String, Long> bytes(Direction direction) {
         return member.wires().stream()
-                .filter(wire -> wire.proxy().bytes(direction) > 0)
+                .filter(wire ->
+                        Layout.role(wire.peer()) == Role.DEPOT && wire.proxy().bytes(direction) > 0)
                 .collect(toMap(Wire::peer, wire -> wire.proxy().bytes(direction)));
     }
 }

@@ -12,8 +12,10 @@ import tideline.sync.Role;
 /**
  * Who is in the fleet, and who dials whom. Trains are dealt to their home depots in runs, so {@code train-1..78} are
  * the trains of the first depots. A depot lists all other depots, and a train three.
+ *
+ * @param yards groups of trains, in each of which all are neighbours
  */
-public record Layout(List<Integer> trainsOfDepots) {
+public record Layout(List<Integer> trainsOfDepots, List<List<String>> yards) {
     private static final String DEPOT = "depot-";
     private static final String TRAIN = "train-";
 
@@ -27,6 +29,10 @@ public record Layout(List<Integer> trainsOfDepots) {
         if (trainsOfDepots.isEmpty() || Collections.min(trainsOfDepots) < 0) {
             throw new IllegalArgumentException("a fleet needs a depot");
         }
+    }
+
+    public Layout(List<Integer> trainsOfDepots) {
+        this(trainsOfDepots, List.of());
     }
 
     /** With the trains dealt evenly. */
@@ -71,6 +77,15 @@ public record Layout(List<Integer> trainsOfDepots) {
             case TRAIN -> depotsOfTrain(self);
         };
         return peers.distinct().map(depot -> DEPOT + (depot + 1)).toList();
+    }
+
+    public List<String> neighboursOf(String replica) {
+        return yards.stream()
+                .filter(yard -> yard.contains(replica))
+                .flatMap(List::stream)
+                .filter(other -> !other.equals(replica))
+                .distinct()
+                .toList();
     }
 
     /**

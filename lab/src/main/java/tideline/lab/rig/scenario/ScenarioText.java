@@ -20,6 +20,7 @@ public final class ScenarioText {
     private static final Map<String, String> DEFAULTS = Map.ofEntries(
             Map.entry("depots", "1"),
             Map.entry("trains", "0"),
+            Map.entry("neighbours", ""),
             Map.entry("rate", "1000"),
             Map.entry("assets", "100000"),
             Map.entry("duration", "30s"),
@@ -99,7 +100,10 @@ public final class ScenarioText {
         if (trains.size() > 1 && trains.size() != number("depots")) {
             throw new IllegalArgumentException("give one number of trains, or one for each depot");
         }
-        return trains.size() == 1 ? new Layout(number("depots"), trains.getFirst()) : new Layout(trains);
+        Layout layout = trains.size() == 1 ? new Layout(number("depots"), trains.getFirst()) : new Layout(trains);
+        return new Layout(
+                layout.trainsOfDepots(),
+                words("neighbours").stream().map(yard -> replicas(yard, layout)).toList());
     }
 
     private static List<Step> steps(String line, Layout layout, long seed) {

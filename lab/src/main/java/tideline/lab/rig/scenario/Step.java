@@ -3,6 +3,7 @@ package tideline.lab.rig.scenario;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.Shape;
+import tideline.sync.Role;
 
 /**
  * One action on one replica.
@@ -29,6 +30,11 @@ public record Step(
 
     private boolean isFrom(String from, String to) {
         boolean isLocal = action == Action.SHARE && group.contains(to);
+        // A train's radio is shaped, and not its links to its neighbours, unless one is named.
+        isLocal |= action == Action.SHAPE
+                && peer == null
+                && Layout.role(from) == Role.TRAIN
+                && Layout.role(to) == Role.TRAIN;
         return replica.equals(from) && !isLocal && (peer == null || peer.equals(to));
     }
 }
