@@ -1,15 +1,24 @@
 package tideline.lab.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.sync.Role;
+import tideline.sync.State;
 import tideline.sync.Status;
+import tideline.sync.Tuning;
+import tideline.sync.host.Lane;
 import tideline.sync.wire.Versions;
 
 /** Trains that stand together fetch each write once, whatever becomes of the one that fetches. */
@@ -81,6 +90,64 @@ class FetcherTest extends Yard {
         runUntilAllCaughtUp(trains);
 
         assertTrue(fleet.nowMillis() - slowedMillis < 60_000, fleet::toString);
+        finish();
+    }
+
+    /** Three quarters of the writes are overwritten, so one train alone would take them compacted. */
+    @RepeatedTest(SEEDS)
+    void aFetcherTakesEveryWriteIfCompactingWouldSendEachFollowerToTheDepot() {
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        fleet.tune(new Tuning(10, 500, 500, 0, 8, 2, 5_000, 0));
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(6, "depot-1");
+        Machine loner = fleet.addTrain("loner", "depot-1");
+        fleet.converge();
+        Runnable back = fleet.cutOffFromDepots(fleet.machinesThatAre(Role.TRAIN));
+        for (int write = 0; write < 400; write++) {
+            byte[] noise = new byte[100];
+            fleet.random().nextBytes(noise);
+            save(
+                    depot,
+                    Op.PUT,
+                    Merge.LATEST,
+                    "r" + write % 100,
+                    Field.of("v", '"' + HexFormat.of().formatHex(noise) + '"'));
+            fleet.runFor(ofMillis(50));
+        }
+        fleet.machinesThatAre(Role.TRAIN).forEach(train -> fleet.network().setRoute(depot, train, Route.slow(2)));
+        back.run();
+        runUntilAllCaughtUp(fleet.machines());
+
+        assertEquals(1, loner.status().received().compacted());
+        assertTrue(trains.stream().allMatch(train -> train.status().received().compacted() == 0));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void followersWaitForAFetcherThatItsDepotKeepsWaiting() {
+        List<Machine> trains = leaveAndReturn(6);
+        depot.slowDown(Lane.BULK, 30_000);
+        fleet.runFor(ofSeconds(3));
+        for (int second = 3; second < 15; second++) {
+            assertEquals(1, fetchersAmong(trains).size(), fleet::toString);
+            fleet.runFor(ofSeconds(1));
+        }
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void nobodyFollowsATrainThatIsRestoring() {
+        List<Machine> trains = leaveAndReturn(2);
+        trains.getFirst().restore(DiskImage.blank());
+        trains.getFirst().start();
+        Runnable arrive = fleet.network().isolate(trains.getLast());
+        fleet.runUntil(() -> !trains.getFirst().held().isEmpty());
+        fleet.runUntil(() -> !sourceOf(trains.getLast()).equals("train-1"));
+        arrive.run();
+
+        fleet.runUntil(() -> trains.getFirst().state() != State.RESTORING
+                || sourceOf(trains.getLast()).equals("train-1"));
+        assertTrue(trains.getFirst().state() != State.RESTORING);
         finish();
     }
 

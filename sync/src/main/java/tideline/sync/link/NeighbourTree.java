@@ -105,6 +105,7 @@ final class NeighbourTree {
         }
         if (!(phase instanceof Child(var parent) && answeringDepot(sessions) instanceof Session depot)) {
             watch.restart();
+            trial.restart();
             return;
         }
         if (parent.hasBacklogAhead(context.tuning().liveWrites())) {
@@ -123,9 +124,10 @@ final class NeighbourTree {
     }
 
     private Phase endTrial(String fetcher) {
-        if (trial.hasSucceeded()) {
-            avoid(fetcher);
+        if (!trial.hasSucceeded()) {
+            return leave("this train's own link is no quicker");
         }
+        avoid(fetcher);
         return new Root();
     }
 
@@ -184,8 +186,12 @@ final class NeighbourTree {
 
     private TreePlace place(FetcherFitness fitness) {
         ParentCandidate parent = phase instanceof Child child ? child.parent() : null;
-        Upstream upstream =
-                parent == null ? fitness.asRoot() : parent.upstream().through(context.name());
+        Upstream upstream = switch (phase) {
+            case Child child -> child.parent().upstream().through(context.name());
+            // Or it could displace the fetcher by its name alone.
+            case OnTrial _ -> fitness.asRoot().notFetching();
+            case Root _, Orphan _ -> fitness.asRoot();
+        };
         // Trains that are still looking for a place would otherwise find it with each other.
         boolean isPlaced = parent == null || parent.hasTakenOn(context.name());
         int followers = children.stream()

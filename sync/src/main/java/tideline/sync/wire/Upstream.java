@@ -37,6 +37,10 @@ public record Upstream(int backlog, boolean fetching, List<String> path) {
         return !root().equals(other.root()) && RANK.compare(this, other) < 0;
     }
 
+    public Upstream notFetching() {
+        return new Upstream(backlog, false, path);
+    }
+
     /** As a child of the last train would offer it. */
     public Upstream through(String child) {
         return new Upstream(
