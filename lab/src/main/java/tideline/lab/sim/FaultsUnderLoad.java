@@ -1,7 +1,6 @@
 package tideline.lab.sim;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import tideline.sync.Event;
@@ -18,18 +17,13 @@ final class FaultsUnderLoad {
     }
 
     /** @throws Violation if a check fails */
-    void run(List<Fault> faults) {
+    void run(Nemesis nemesis) {
         watchForRot();
-        Nemesis nemesis = new Nemesis(fleet, faults);
-        nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
-        if (random.nextBoolean()) {
-            nemesis.lieInWait();
-        }
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
         recoverUnderLoad();
-        if (faults.stream().anyMatch(Fault::destroysData)) {
+        if (nemesis.mayDestroyData()) {
             fleet.converge();
         } else {
             fleet.convergeWithNothingLost();

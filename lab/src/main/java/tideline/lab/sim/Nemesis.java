@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import tideline.sync.Role;
+import tideline.sync.State;
 import tideline.sync.host.Lane;
 import tideline.sync.wire.Message;
 
@@ -48,6 +49,41 @@ final class Nemesis {
         });
     }
 
+    /** Also cuts snapshots at any chunk, for long enough that the next may be of another kind or from another source. */
+    void cutSnapshots(int longestMillis) {
+        int odds = pick(List.of(10, 30, 100));
+        fleet.network().eavesdrop((from, to, message) -> {
+            if (message instanceof Message.Chunk && random.nextInt(odds) == 0) {
+                later(0, () -> {
+                    fleet.tell(() -> "a snapshot is cut on its way to " + to);
+                    List.copyOf(to.sockets()).forEach(Socket::reset);
+                    later(random.nextInt(longestMillis), fleet.network().isolate(to));
+                    // Or the same snapshot would usually be resumed.
+                    if (random.nextBoolean()) {
+                        from.kill();
+                        from.start();
+                    }
+                });
+            }
+        });
+    }
+
+    /** Also takes a replica out of reach again and again, as a timetable would. */
+    void keepSendingAway(Machine train, int longestMillis) {
+        later(random.nextInt(longestMillis), () -> {
+            Runnable back = fleet.network().isolate(train);
+            List.copyOf(train.sockets()).forEach(Socket::reset);
+            later(random.nextInt(longestMillis), () -> {
+                back.run();
+                keepSendingAway(train, longestMillis);
+            });
+        });
+    }
+
+    boolean mayDestroyData() {
+        return faults.stream().anyMatch(Fault::destroysData);
+    }
+
     void stop() {
         stopped = true;
     }
@@ -80,7 +116,7 @@ final class Nemesis {
             case RESTORE_DISK -> backUp(victim);
             case CLONE_DISK -> cloneDisk(victim);
             case JUMP_WALL_CLOCK -> jumpWallClock(victim);
-            case DAMAGE_LOG -> restartAfter(victim, victim::damageLog);
+            case DAMAGE_LOG -> damageLog(victim);
             case SPOIL_CACHE -> restartAfter(victim, victim::spoilCache);
         };
         later(millis, () -> {
@@ -161,6 +197,15 @@ final class Nemesis {
     private Runnable fillDisk(Machine victim) {
         victim.leaveRoomFor(random.nextInt(2000));
         return victim::freeDisk;
+    }
+
+    /** Spares one depot that is sound, since a fleet in which none is waits for an operator. */
+    private Runnable damageLog(Machine victim) {
+        Machine spared = fleet.machines().getFirst();
+        if (!victim.equals(spared) && spared.isUp() && spared.state() != State.RESTORING) {
+            victim.damageLog();
+        }
+        return victim::start;
     }
 
     /** The backup is taken now, and goes back in when the fault ends. */

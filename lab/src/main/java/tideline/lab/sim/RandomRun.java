@@ -69,7 +69,12 @@ final class RandomRun {
                         || (isCrowded && fault == Fault.STORM)
                         || random.nextInt(5) < 2)
                 .toList();
-        new FaultsUnderLoad(fleet).run(faults);
+        Nemesis nemesis = new Nemesis(fleet, faults);
+        nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
+        if (random.nextBoolean()) {
+            nemesis.lieInWait();
+        }
+        new FaultsUnderLoad(fleet).run(nemesis);
     }
 
     private void buildFleet() {

@@ -94,6 +94,7 @@ final class ShippedStore implements AuditedStore {
         Contents expected = shown();
         if (host.sequence() != auditedSequence) {
             auditedSequence = host.sequence();
+            host.compactIfCrowded();
             try (View view = store.view()) {
                 ReadAudit.requireAll(view, expected);
             }
@@ -202,9 +203,11 @@ final class ShippedStore implements AuditedStore {
         store.reclaim(map);
     }
 
+    /** Often far out, since at this scale a true one would seldom favour a prepared snapshot or a compacted transfer. */
     @Override
     public SnapshotCost estimateSnapshot(ClockMap base) {
-        return store.estimateSnapshot(base);
+        SnapshotCost cost = store.estimateSnapshot(base);
+        return new SnapshotCost(cost.sizeBytes() * oneOf(0, 1, 100, 100, 100), cost.makeMillis());
     }
 
     @Override

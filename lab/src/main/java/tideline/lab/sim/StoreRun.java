@@ -11,10 +11,12 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tideline.lab.fleet.Folders;
 import tideline.log.LogLimits;
 import tideline.record.Thresholds;
+import tideline.sync.Role;
 import tideline.sync.Tuning;
 
 /**
@@ -27,12 +29,18 @@ final class StoreRun {
 
     private static final Set<Fault> IN_EVERY_RUN = EnumSet.of(Fault.TUNNEL, Fault.RESET_CONNECTION, Fault.KILL);
 
+    /** Together with a damaged log, that is. Such a fleet rightly waits for an operator. */
+    private static final Set<Fault> MAY_LEAVE_NO_DEPOT_SOUND =
+            EnumSet.of(Fault.WIPE_DISK, Fault.RESTORE_DISK, Fault.CLONE_DISK);
+
     private final Fleet fleet;
     private final RandomGenerator random;
+    private final int reclaimAfterMillis;
 
     private StoreRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
+        this.reclaimAfterMillis = oneOf(3_000, 8_000, 15_000);
     }
 
     /** @throws Violation if a check fails */
@@ -57,11 +65,23 @@ final class StoreRun {
 
     private void run() {
         buildFleet();
-        new FaultsUnderLoad(fleet)
-                .run(Arrays.stream(Fault.values())
-                        .filter(fault -> IN_EVERY_RUN.contains(fault)
-                                || random.nextInt(fault.needsShippedStore() || fault == Fault.FILL_DISK ? 3 : 5) == 0)
-                        .toList());
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> IN_EVERY_RUN.contains(fault)
+                        || random.nextInt(fault.needsShippedStore() || fault == Fault.FILL_DISK ? 3 : 5) == 0)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (faults.contains(Fault.DAMAGE_LOG)) {
+            faults.removeAll(MAY_LEAVE_NO_DEPOT_SOUND);
+        }
+        Nemesis nemesis = new Nemesis(fleet, faults);
+        nemesis.strikeAtRandom(oneOf(1_500, 5_000, 15_000));
+        nemesis.cutSnapshots(2 * reclaimAfterMillis);
+        fleet.machines().stream()
+                .filter(machine -> machine.settings().role() == Role.TRAIN && random.nextInt(3) > 0)
+                .forEach(train -> nemesis.keepSendingAway(train, 2 * reclaimAfterMillis));
+        if (random.nextBoolean()) {
+            nemesis.lieInWait();
+        }
+        new FaultsUnderLoad(fleet).run(nemesis);
     }
 
     private void buildFleet() {
@@ -83,23 +103,23 @@ final class StoreRun {
         List<String> depots = IntStream.rangeClosed(1, oneOf(1, 2, 2, 3))
                 .mapToObj(number -> "depot-" + number)
                 .toList();
-        int reclaimAfterMillis = oneOf(2_000, 6_000, 15_000);
+
         for (String depot : depots) {
-            chooseNextMachine(reclaimAfterMillis);
+            chooseNextMachine();
             describe(fleet.addDepot(
                     depot, depots.stream().filter(peer -> !peer.equals(depot)).toArray(String[]::new)));
         }
         for (int train = oneOf(2, 2, 3); train > 0; train--) {
             List<String> preferred = new ArrayList<>(depots);
             Collections.shuffle(preferred, random);
-            chooseNextMachine(reclaimAfterMillis);
+            chooseNextMachine();
             describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
     }
 
-    private void chooseNextMachine(int usualReclaimAfterMillis) {
-        fleet.limitLogs(new LogLimits(oneOf(3_000, 3_000, 10_000, 60_000), 1 << 30, oneOf(1_000, 4_000)));
-        fleet.reclaimAfter(random.nextInt(5) > 0 ? usualReclaimAfterMillis : oneOf(0, 2_000, 15_000));
+    private void chooseNextMachine() {
+        fleet.limitLogs(new LogLimits(oneOf(1_500, 3_000, 3_000, 10_000, 60_000), 1 << 30, oneOf(1_000, 4_000)));
+        fleet.reclaimAfter(random.nextInt(5) > 0 ? reclaimAfterMillis : oneOf(0, 2_000, 15_000));
     }
 
     private void describe(Machine machine) {

@@ -28,6 +28,7 @@ import tideline.store.work.Workers;
  */
 final class VirtualStoreHost implements StoreHost {
     private static final int LARGEST_FILE_BYTES = 800;
+    private static final int MOST_UNMERGED_FILES = 12;
     private static final int LAST_LEVEL = 6;
     private static final long VAST_BYTES = 1L << 40;
 
@@ -127,6 +128,20 @@ final class VirtualStoreHost implements StoreHost {
             int target = random.nextInt(Math.max(1, level.level()), LAST_LEVEL + 1);
             open.compactFiles(options, List.of(file.fileName()), target, 0, null);
             return true;
+        } catch (RocksDBException e) {
+            throw new Violation("a compaction failed", e);
+        }
+    }
+
+    /** Stands for the compaction that RocksDB would start by itself. */
+    void compactIfCrowded() {
+        try {
+            RocksDB open = Objects.requireNonNull(db);
+            if (Integer.parseInt(open.getProperty("rocksdb.num-files-at-level0")) > MOST_UNMERGED_FILES
+                    && disk.usableBytes() == Long.MAX_VALUE) {
+                space.setMaxAllowedSpaceUsage(0);
+                open.compactRange();
+            }
         } catch (RocksDBException e) {
             throw new Violation("a compaction failed", e);
         }

@@ -23,7 +23,7 @@ public record BlobRef(long id, long sizeBytes) {
     static final byte KIND = 4;
 
     static final int BYTES = 17;
-    static final int CHUNK_BYTES = Thresholds.of(32 << 10, 128);
+    static final int CHUNK_BYTES = Thresholds.of(32 << 10, 256);
 
     static BlobRef readFrom(ByteBuffer in) {
         in.get();

@@ -9,6 +9,7 @@ import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import tideline.record.Thresholds;
 import tideline.store.run.KeyRange;
 import tideline.store.run.Keys;
 
@@ -17,8 +18,10 @@ import tideline.store.run.Keys;
  * how much lies in each half. The files' own bounds will not do, since after a catch-up dozens of files share them.
  */
 final class Cuts {
+    private static final int KEY_BYTES = Thresholds.of(Keys.MAX_BYTES, 12);
+
     /** A key is a number: its bytes, then zeros, under a leading 1 that fixes the width. */
-    private static final BigInteger LOWEST = BigInteger.ONE.shiftLeft(Byte.SIZE * Keys.MAX_BYTES);
+    private static final BigInteger LOWEST = BigInteger.ONE.shiftLeft(Byte.SIZE * KEY_BYTES);
 
     private static final BigInteger HIGHEST = LOWEST.shiftLeft(1).subtract(BigInteger.ONE);
 
@@ -66,6 +69,6 @@ final class Cuts {
     }
 
     private static byte[] keyOf(BigInteger number) {
-        return Arrays.copyOfRange(number.toByteArray(), 1, 1 + Keys.MAX_BYTES);
+        return Arrays.copyOfRange(number.toByteArray(), 1, 1 + KEY_BYTES);
     }
 }
