@@ -7,6 +7,14 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import tideline.store.work.StoreHost;
+import tideline.sync.host.Lane;
+import tideline.sync.host.Loop;
 
 @AnalyzeClasses(packages = "tideline", importOptions = ImportOption.DoNotIncludeTests.class)
 class LayeringTest {
@@ -90,4 +98,32 @@ class LayeringTest {
             .orShould()
             .dependOnClassesThat()
             .belongToAnyOf(Thread.class, java.time.Instant.class, java.security.SecureRandom.class);
+
+    /** So its background work can only be a BackgroundTask, which a seed can drive and whose failure is not fatal. */
+    @ArchTest
+    static final ArchRule theStoreIsHandedItsThreadsTimeAndChance = noClasses()
+            .that()
+            .resideInAPackage("tideline.store..")
+            .and()
+            .resideOutsideOfPackage("tideline.store.work")
+            .should()
+            .callMethod(System.class, "currentTimeMillis")
+            .orShould()
+            .callMethod(System.class, "nanoTime")
+            .orShould()
+            .callMethod(StoreHost.class, "start", String.class, long.class, LongSupplier.class)
+            .orShould()
+            .dependOnClassesThat()
+            .belongToAnyOf(Thread.Builder.class, Executors.class, ThreadLocalRandom.class)
+            .orShould()
+            .callConstructor(Thread.class, Runnable.class);
+
+    @ArchTest
+    static final ArchRule scrubbingNeverEndsTheProcess = noClasses()
+            .that()
+            .resideInAPackage("tideline.sync.scrub")
+            .should()
+            .callMethod(Loop.class, "offload", Lane.class, Supplier.class, Consumer.class)
+            .orShould()
+            .callMethod(Loop.class, "offload", Lane.class, Runnable.class);
 }

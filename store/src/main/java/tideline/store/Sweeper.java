@@ -15,6 +15,7 @@ import tideline.record.merge.Entries;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.Edition;
 import tideline.store.rocks.PlannedCompaction;
+import tideline.store.rocks.RowBuffers;
 import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.Staging;
 import tideline.store.run.KeyRange;
@@ -76,12 +77,16 @@ final class Sweeper implements AutoCloseable {
             if (closed) {
                 return false;
             }
-            if (tiers.readDisk(disk -> needsSweeping(range, disk, reclaimed))) {
-                stretch = stretch == null ? new SweptStretch(range.from()) : stretch;
-                sweepRange(range, reclaimed, stretch);
-            } else {
-                planCompaction(stretch, range.from());
-                stretch = null;
+            try {
+                if (tiers.readDisk(disk -> needsSweeping(range, disk, reclaimed))) {
+                    stretch = stretch == null ? new SweptStretch(range.from()) : stretch;
+                    sweepRange(range, reclaimed, stretch);
+                } else {
+                    planCompaction(stretch, range.from());
+                    stretch = null;
+                }
+            } catch (RowBuffers.TooLargeException _) {
+                // This range keeps its removals until the next sweep, and those after it are swept all the same.
             }
         }
         planCompaction(stretch, null);

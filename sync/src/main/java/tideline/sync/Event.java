@@ -75,6 +75,9 @@ public sealed interface Event {
 
     record DiskFull(boolean full) implements Event {}
 
+    /** Work that the replica can do without has failed, and it carries on. */
+    record OptionalWorkFailed(String work, RuntimeException cause) implements Event {}
+
     /** Writes are arriving with stamps from the future, so some replica's wall clock is wrong. */
     record StampsAhead(String peer, long aheadMillis) implements Event {}
 
@@ -118,6 +121,7 @@ public sealed interface Event {
             case LineageDamaged(var rewritten) ->
                 "the lineage's file was damaged, and %s; check the disk"
                         .formatted(rewritten ? "is rewritten" : "there is no room to rewrite it");
+            case OptionalWorkFailed(var work, var cause) -> work + " failed, and will be tried again: " + cause;
             case StoreDamaged(var problem) ->
                 problem + "; it will be replaced once a peer that can refill it is linked";
             case Diverged(var peer, var keys) ->

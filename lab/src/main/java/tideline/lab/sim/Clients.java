@@ -29,6 +29,7 @@ final class Clients {
     private final Set<Field> refused = new HashSet<>();
     private final List<ReplicaProcess> awaited = new ArrayList<>();
     private List<String> fieldNames = List.of("a", "b", "c");
+    private int editsToADelete = 10;
     private int records = 12;
     private int longestValue = 20;
     private long values;
@@ -45,8 +46,9 @@ final class Clients {
         this.longestValue = longestValue;
     }
 
-    void useFields(int count) {
-        fieldNames = IntStream.range(0, count)
+    void shapeEdits(int fields, int editsToADelete) {
+        this.editsToADelete = editsToADelete;
+        fieldNames = IntStream.range(0, fields)
                 .mapToObj(i -> Character.toString('a' + i))
                 .toList();
     }
@@ -138,7 +140,7 @@ final class Clients {
     private Edit anyEdit(Machine machine) {
         // A draw within a draw, so that the first records are hot.
         Key key = new Key("defects", "D" + random.nextInt(1 + random.nextInt(records)));
-        Op op = random.nextInt(10) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
+        Op op = random.nextInt(editsToADelete) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
         Merge merge = random.nextInt(4) == 0 ? Merge.LATEST : Merge.KEEP;
         List<Field> fields = fieldNames.stream()
                 .filter(_ -> op != Op.DELETE && random.nextBoolean())

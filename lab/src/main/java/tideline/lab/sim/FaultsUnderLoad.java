@@ -1,5 +1,6 @@
 package tideline.lab.sim;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -37,7 +38,9 @@ final class FaultsUnderLoad {
         fleet.listen((machine, event) -> Violation.unless(
                 !(event instanceof Event.Diverged
                         || event instanceof Event.LogDamaged
-                        || event instanceof Event.LineageDamaged),
+                        || event instanceof Event.LineageDamaged
+                        || (event instanceof Event.OptionalWorkFailed failed
+                                && !(failed.cause() instanceof UncheckedIOException))),
                 "a false alarm from %s: %s",
                 machine,
                 event));

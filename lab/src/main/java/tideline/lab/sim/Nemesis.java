@@ -50,8 +50,7 @@ final class Nemesis {
     }
 
     /** Also cuts snapshots at any chunk, for long enough that the next may be of another kind or from another source. */
-    void cutSnapshots(int longestMillis) {
-        int odds = pick(List.of(10, 30, 100));
+    void cutSnapshots(int odds, int longestMillis) {
         fleet.network().eavesdrop((from, to, message) -> {
             if (message instanceof Message.Chunk && random.nextInt(odds) == 0) {
                 later(0, () -> {
@@ -76,6 +75,17 @@ final class Nemesis {
             later(random.nextInt(longestMillis), () -> {
                 back.run();
                 keepSendingAway(train, longestMillis);
+            });
+        });
+    }
+
+    /** Also keeps two replicas apart for most of the time. */
+    void keepSeparating(Machine one, Machine another) {
+        later(random.nextInt(1_000, 8_000), () -> {
+            Runnable rejoin = fleet.network().separate(one, another);
+            later(random.nextInt(40_000), () -> {
+                rejoin.run();
+                keepSeparating(one, another);
             });
         });
     }
@@ -203,6 +213,8 @@ final class Nemesis {
     private Runnable damageLog(Machine victim) {
         Machine spared = fleet.machines().getFirst();
         if (!victim.equals(spared) && spared.isUp() && spared.state() != State.RESTORING) {
+            // It then comes back by way of another peer, which may never have had what was lost.
+            later(anyLengthMillis(), fleet.network().separate(victim, peerOf(victim, spared)));
             victim.damageLog();
         }
         return victim::start;

@@ -56,11 +56,13 @@ final class ShippedStore implements AuditedStore {
         this.loop = loop;
         this.lineage = lineage;
         random = new SplittableRandom(fleet.random().nextLong());
-        background = new VirtualBackground(loop, random);
+        background =
+                new VirtualBackground(loop, random, machine.settings().role() == Role.TRAIN && random.nextBoolean());
         host = new VirtualStoreHost(loop, machine.disk(), random, background);
         reads = new ReadAudit(fleet.ledger());
         // The backlog's budget is also what an install may merge at once, so a small one has shards merged in parts.
-        var budget = new Budget(oneOf(1_000, 4_000, 1 << 20), oneOf(1_200, 8_000, 1 << 20), oneOf(150, 400, 2_000));
+        int backlogBytes = oneOf(1_200, 1_200, 8_000, 1 << 20, 1 << 20);
+        var budget = new Budget(backlogBytes / oneOf(1, 2), backlogBytes, oneOf(150, 400, 2_000));
         store = new RocksStore(folder, lineage, budget, host);
         meddleLater();
     }
@@ -188,9 +190,8 @@ final class ShippedStore implements AuditedStore {
     @Override
     public SnapshotInstaller stageSnapshot(ClockMap held) {
         SnapshotInstaller installer = store.stageSnapshot(held);
-        Runnable onInstall =
-                () -> fleet.tally().countIf(background.isHalfway("store-sweep"), Milestone.INSTALLED_DURING_A_SWEEP);
-        return new WatchedInstaller(installer, fleet.tally(), onInstall, snapshots.add(installer::close));
+
+        return new WatchedInstaller(installer, fleet.tally(), this::noteInstall, snapshots.add(installer::close));
     }
 
     @Override
@@ -224,6 +225,11 @@ final class ShippedStore implements AuditedStore {
         views.closeAll();
         store.close();
         host.close();
+    }
+
+    private void noteInstall() {
+        fleet.tally().countIf(background.isHalfway("store-sweep"), Milestone.INSTALLED_DURING_A_SWEEP);
+        background.noteInstall();
     }
 
     /** What RocksDB and slow clients do at times of their own. */

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import tideline.lab.fleet.Folders;
 import tideline.log.LogLimits;
 import tideline.record.Thresholds;
-import tideline.sync.Role;
 import tideline.sync.Tuning;
 
 /**
@@ -24,6 +23,17 @@ import tideline.sync.Tuning;
  * removals are reclaimed within seconds; and routes are slow, so that a fault can fall anywhere in a transfer.
  */
 final class StoreRun {
+    /** The worst faults need five or six things at once, which chance alone brings together too seldom. */
+    private enum Emphasis {
+        NONE,
+        /** Trains come back just in time for a prepared snapshot, and are cut off in it. */
+        PREPARED_SNAPSHOTS,
+        /** Trains stay away beyond the reclaimed map, while large records are deleted. */
+        JOINS,
+        /** Logs are damaged while the depots are cut off from each other. */
+        SALVAGE
+    }
+
     /** Where there is one, since a run makes thousands of small files and syncs each. */
     private static final Path FOLDER_IN_MEMORY = Path.of("/dev/shm");
 
@@ -35,12 +45,18 @@ final class StoreRun {
 
     private final Fleet fleet;
     private final RandomGenerator random;
+    private final Emphasis emphasis;
     private final int reclaimAfterMillis;
 
     private StoreRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
-        this.reclaimAfterMillis = oneOf(3_000, 8_000, 15_000);
+        this.emphasis = Emphasis.values()[random.nextInt(Emphasis.values().length)];
+        this.reclaimAfterMillis = switch (emphasis) {
+            case PREPARED_SNAPSHOTS -> oneOf(10_000, 15_000);
+            case JOINS -> oneOf(2_000, 4_000);
+            case NONE, SALVAGE -> oneOf(3_000, 8_000, 15_000);
+        };
     }
 
     /** @throws Violation if a check fails */
@@ -64,27 +80,44 @@ final class StoreRun {
     }
 
     private void run() {
-        buildFleet();
-        List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(fault -> IN_EVERY_RUN.contains(fault)
-                        || random.nextInt(fault.needsShippedStore() || fault == Fault.FILL_DISK ? 3 : 5) == 0)
-                .collect(Collectors.toCollection(ArrayList::new));
-        if (faults.contains(Fault.DAMAGE_LOG)) {
-            faults.removeAll(MAY_LEAVE_NO_DEPOT_SOUND);
+        fleet.tell(() -> "the emphasis is " + emphasis);
+        tuneFleet();
+        List<Machine> depots = addDepots();
+        List<Machine> trains = addTrains(depots.stream().map(Machine::toString).toList());
+        fleet.machines().forEach(machine -> fleet.tell(() -> machine.settings() + " " + machine.limits()));
+
+        Nemesis nemesis = new Nemesis(fleet, chooseFaults());
+        if (emphasis == Emphasis.SALVAGE) {
+            nemesis.strikeAtRandom(3_000);
+            depots.subList(1, depots.size()).forEach(depot -> nemesis.keepSeparating(depots.getFirst(), depot));
+        } else {
+            int longestAbsenceMillis = reclaimAfterMillis * (emphasis == Emphasis.PREPARED_SNAPSHOTS ? 1 : 3);
+            nemesis.strikeAtRandom(emphasis == Emphasis.NONE ? oneOf(1_500, 5_000) : 15_000);
+            nemesis.cutSnapshots(emphasis == Emphasis.JOINS ? 100 : oneOf(10, 30), reclaimAfterMillis);
+            // One stays, since a depot reclaims only what some peer holds.
+            trains.subList(1, trains.size()).forEach(train -> nemesis.keepSendingAway(train, longestAbsenceMillis));
         }
-        Nemesis nemesis = new Nemesis(fleet, faults);
-        nemesis.strikeAtRandom(oneOf(1_500, 5_000, 15_000));
-        nemesis.cutSnapshots(2 * reclaimAfterMillis);
-        fleet.machines().stream()
-                .filter(machine -> machine.settings().role() == Role.TRAIN && random.nextInt(3) > 0)
-                .forEach(train -> nemesis.keepSendingAway(train, 2 * reclaimAfterMillis));
-        if (random.nextBoolean()) {
+        if (emphasis == Emphasis.NONE) {
             nemesis.lieInWait();
         }
         new FaultsUnderLoad(fleet).run(nemesis);
     }
 
-    private void buildFleet() {
+    private List<Fault> chooseFaults() {
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> IN_EVERY_RUN.contains(fault)
+                        || random.nextInt(fault.needsShippedStore() || fault == Fault.FILL_DISK ? 3 : 5) == 0)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (emphasis == Emphasis.SALVAGE) {
+            faults.addAll(Collections.nCopies(faults.size(), Fault.DAMAGE_LOG));
+        }
+        if (faults.contains(Fault.DAMAGE_LOG)) {
+            faults.removeAll(MAY_LEAVE_NO_DEPOT_SOUND);
+        }
+        return faults;
+    }
+
+    private void tuneFleet() {
         fleet.network().setUsualRoute(new Route(oneOf(1, 25), oneOf(20, 20, 10_000), oneOf(256, 4_096)));
         int readBytes = oneOf(500, 1 << 20);
         fleet.tune(new Tuning(
@@ -96,34 +129,47 @@ final class StoreRun {
                 2,
                 oneOf(0, 45_000),
                 readBytes == 500 ? oneOf(0, 2_000) : 0));
-        fleet.prepareSnapshots(random.nextInt(4) > 0);
-        fleet.clients().use(oneOf(4, 12, 30), oneOf(10, 100, 300));
-        fleet.clients().useFields(oneOf(3, 3, 8));
+        fleet.prepareSnapshots(emphasis == Emphasis.PREPARED_SNAPSHOTS || random.nextBoolean());
+        fleet.clients().use(oneOf(4, 12, 30), emphasis == Emphasis.JOINS ? 300 : oneOf(10, 100, 300));
+        fleet.clients().shapeEdits(oneOf(3, 8), oneOf(3, 10));
+    }
 
-        List<String> depots = IntStream.rangeClosed(1, oneOf(1, 2, 2, 3))
+    private List<Machine> addDepots() {
+        int count = emphasis == Emphasis.SALVAGE
+                ? oneOf(2, 2, 3)
+                : emphasis == Emphasis.NONE ? oneOf(1, 2, 3) : oneOf(1, 1, 2);
+        List<String> names = IntStream.rangeClosed(1, count)
                 .mapToObj(number -> "depot-" + number)
                 .toList();
-
-        for (String depot : depots) {
+        List<Machine> depots = new ArrayList<>();
+        for (String name : names) {
             chooseNextMachine();
-            describe(fleet.addDepot(
-                    depot, depots.stream().filter(peer -> !peer.equals(depot)).toArray(String[]::new)));
+            depots.add(fleet.addDepot(
+                    name, names.stream().filter(peer -> !peer.equals(name)).toArray(String[]::new)));
         }
-        for (int train = oneOf(2, 2, 3); train > 0; train--) {
+        return depots;
+    }
+
+    private List<Machine> addTrains(List<String> depots) {
+        List<Machine> trains = new ArrayList<>();
+        for (int train = oneOf(2, 3, 4); train > 0; train--) {
             List<String> preferred = new ArrayList<>(depots);
             Collections.shuffle(preferred, random);
             chooseNextMachine();
-            describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
+            trains.add(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
         }
+        return trains;
     }
 
     private void chooseNextMachine() {
-        fleet.limitLogs(new LogLimits(oneOf(1_500, 3_000, 3_000, 10_000, 60_000), 1 << 30, oneOf(1_000, 4_000)));
-        fleet.reclaimAfter(random.nextInt(5) > 0 ? reclaimAfterMillis : oneOf(0, 2_000, 15_000));
-    }
-
-    private void describe(Machine machine) {
-        fleet.tell(() -> machine.settings() + " " + machine.limits());
+        int retentionMillis = switch (emphasis) {
+            case NONE -> oneOf(1_500, 3_000, 10_000, 60_000);
+            case PREPARED_SNAPSHOTS, JOINS -> oneOf(1_500, 3_000);
+            case SALVAGE -> oneOf(10_000, 60_000, 60_000);
+        };
+        fleet.limitLogs(new LogLimits(retentionMillis, 1 << 30, oneOf(1_000, 4_000)));
+        fleet.reclaimAfter(
+                emphasis == Emphasis.NONE && random.nextInt(3) == 0 ? oneOf(0, 2_000, 15_000) : reclaimAfterMillis);
     }
 
     private int oneOf(int... choices) {

@@ -16,18 +16,23 @@ import tideline.store.work.StoreHost;
  * what it has read and what it writes.
  */
 final class VirtualBackground {
+    private static final int PAUSES_TO_A_WAIT = 6;
+    private static final int LONGEST_WAIT_MILLIS = 30_000;
+
     private final VirtualLoop loop;
     private final RandomGenerator random;
 
     private final int longestPauseMillis;
+    private final boolean waitsForInstalls;
     private final List<Task> tasks = new ArrayList<>();
     private @Nullable Task running;
 
-    VirtualBackground(VirtualLoop loop, RandomGenerator random) {
+    VirtualBackground(VirtualLoop loop, RandomGenerator random, boolean waitsForInstalls) {
+        this.waitsForInstalls = waitsForInstalls;
         this.loop = loop;
         this.random = random;
 
-        this.longestPauseMillis = List.of(5, 100, 1_000, 10_000).get(random.nextInt(4));
+        this.longestPauseMillis = List.of(5, 100, 1_000, 5_000).get(random.nextInt(4));
     }
 
     StoreHost.Runner start(String name, long firstMillis, LongSupplier work) {
@@ -52,6 +57,11 @@ final class VirtualBackground {
         return tasks.stream().anyMatch(task -> task.name.equals(name) && task.run != null);
     }
 
+    /** Tasks that were held up for this go on. */
+    void noteInstall() {
+        tasks.stream().filter(task -> task.awaitsInstall).forEach(task -> task.beginAfter(anyPauseMillis()));
+    }
+
     void kill() {
         tasks.forEach(Task::close);
     }
@@ -71,6 +81,7 @@ final class VirtualBackground {
         long appointment;
         long restMillis;
         boolean isWanted;
+        boolean awaitsInstall;
         boolean isClosed;
 
         Task(String name, LongSupplier work) {
@@ -124,7 +135,9 @@ final class VirtualBackground {
                 running = caller;
             }
             run = run.isDone() ? null : run;
-            beginAfter(run != null || isWanted ? anyPauseMillis() : restMillis);
+            // An install is rare and brief, so a task seldom straddles one unless it is made to wait for it.
+            awaitsInstall = run != null && waitsForInstalls && random.nextInt(PAUSES_TO_A_WAIT) == 0;
+            beginAfter(awaitsInstall ? LONGEST_WAIT_MILLIS : run != null || isWanted ? anyPauseMillis() : restMillis);
         }
     }
 

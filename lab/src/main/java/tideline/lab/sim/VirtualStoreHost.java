@@ -37,6 +37,8 @@ final class VirtualStoreHost implements StoreHost {
     private final RandomGenerator random;
     private final VirtualBackground background;
     private final SstFileManager space = newSpaceManager();
+    private final long nanosPerLook;
+    private long cpuNanos;
     private @Nullable RocksDB db;
 
     VirtualStoreHost(VirtualLoop loop, MemoryDisk disk, RandomGenerator random, VirtualBackground background) {
@@ -44,6 +46,7 @@ final class VirtualStoreHost implements StoreHost {
         this.disk = disk;
         this.random = random;
         this.background = background;
+        this.nanosPerLook = TimeUnit.SECONDS.toNanos(random.nextBoolean() ? 0 : 20);
     }
 
     @Override
@@ -71,9 +74,10 @@ final class VirtualStoreHost implements StoreHost {
         return loop.wallMillis();
     }
 
+    /** Some hosts are so slow that a depot cannot afford to read its shards again, and their bands pile up. */
     @Override
     public long cpuNanos() {
-        return 0;
+        return cpuNanos += nanosPerLook;
     }
 
     @Override

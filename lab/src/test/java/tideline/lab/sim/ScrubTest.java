@@ -48,6 +48,14 @@ class ScrubTest extends Script {
     }
 
     @RepeatedTest(1)
+    void aScrubThatFailsLeavesTheReplicaServing() {
+        ((MemoryStore) train.process().store()).plant(QUIET, new RecordState(new byte[] {-1}));
+        fleet.runUntil(() -> wasReported(Event.OptionalWorkFailed.class));
+        save(train, Op.PUT, KEEP, "later", Field.of("wear", "2"));
+        runUntilCaughtUp(depot);
+    }
+
+    @RepeatedTest(1)
     void aWrongBitAnywhereInASealedSegmentOrTheLineageIsMendedBeforeAStartMeetsIt() {
         fleet.runFor(ofSeconds(2));
         String segment = train.disk().list().getFirst();

@@ -1,5 +1,8 @@
 package tideline.sync.local;
 
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
@@ -11,6 +14,7 @@ import tideline.sync.Settings;
 import tideline.sync.Storage;
 import tideline.sync.Tuning;
 import tideline.sync.host.Host;
+import tideline.sync.host.Lane;
 import tideline.sync.host.Loop;
 
 /**
@@ -85,5 +89,26 @@ public record Context(Settings settings, Host host, Storage storage, Runnable on
 
     public void changed() {
         onChange.run();
+    }
+
+    /**
+     * As {@link Loop#offload}, for work that the replica can do without. Its failure is reported, and does not end the
+     * process.
+     *
+     * @param then is given nothing if it failed
+     */
+    public <T> void offloadOptional(Lane lane, String name, Supplier<T> work, Consumer<Optional<T>> then) {
+        Supplier<Runnable> attempt = () -> {
+            try {
+                T result = work.get();
+                return () -> then.accept(Optional.of(result));
+            } catch (RuntimeException failure) {
+                return () -> {
+                    report(new Event.OptionalWorkFailed(name, failure));
+                    then.accept(Optional.empty());
+                };
+            }
+        };
+        loop().offload(lane, attempt, Runnable::run);
     }
 }

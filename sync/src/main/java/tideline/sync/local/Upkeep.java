@@ -1,5 +1,6 @@
 package tideline.sync.local;
 
+import java.util.function.Consumer;
 import tideline.clock.ClockMap;
 import tideline.log.Log;
 import tideline.log.Read;
@@ -72,6 +73,11 @@ public final class Upkeep {
                 discard(damage, then);
             }
         });
+    }
+
+    /** @param then is told whether the lineage's file could be written again */
+    public void mendLineage(Consumer<Boolean> then) {
+        context.loop().offload(Lane.COMMIT, context.log()::rewriteLineage, then);
     }
 
     /** For damage that is beyond repair. */

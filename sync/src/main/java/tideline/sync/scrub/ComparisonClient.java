@@ -45,7 +45,8 @@ final class ComparisonClient {
     }
 
     void advance(Supplier<List<Peer>> linkedDepots) {
-        if (!(phase instanceof Idle) || !throttle.isDue()) {
+        // A read that failed leaves it reading, with the throttle due again.
+        if (phase instanceof Asked || !throttle.isDue()) {
             return;
         }
         List<Peer> able = linkedDepots.get().stream()

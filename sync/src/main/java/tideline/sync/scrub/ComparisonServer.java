@@ -61,12 +61,15 @@ final class ComparisonServer {
 
     private void answer(Peer peer, CompareRange request) {
         reading = true;
-        context.loop().offload(Lane.BULK, () -> digest(request), read -> {
+        context.offloadOptional(Lane.BULK, "comparing", () -> digest(request), attempt -> {
+            Optional<RangeDigest> read = attempt.flatMap(digest -> digest);
             reading = false;
-            if (waiting.remove(peer) == null || read.isEmpty()) {
+            if (waiting.remove(peer) == null) {
                 return;
             }
-            if (!context.coverage(request.map()).covers(context.store().reclaimed())) {
+            if (read.isEmpty()) {
+                peer.send(new RangeDeclined());
+            } else if (!context.coverage(request.map()).covers(context.store().reclaimed())) {
                 // A record whose later removal is gone would pass for untouched, and differ.
                 peer.send(new RangeDeclined());
             } else {

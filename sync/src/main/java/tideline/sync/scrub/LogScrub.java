@@ -65,9 +65,9 @@ final class LogScrub {
 
     private long endPass() {
         lastSegment = 0;
-        context.loop().offload(Lane.UPKEEP, context.log()::isLineageSound, sound -> {
-            if (!sound) {
-                context.loop().offload(Lane.COMMIT, context.log()::rewriteLineage, this::onLineageRewritten);
+        context.offloadOptional(Lane.UPKEEP, "scrubbing", context.log()::isLineageSound, sound -> {
+            if (!sound.orElse(true)) {
+                upkeep.mendLineage(this::onLineageRewritten);
             }
         });
         return throttle.pauseBytes();

@@ -31,12 +31,12 @@ final class Throttle {
         return bytesAMilli > 0 && !working && context.nowMillis() >= dueMillis;
     }
 
-    /** @param then takes the step's result on the loop, and returns how many bytes it read */
+    /** @param then takes the step's result on the loop, unless it failed, and returns how many bytes it read */
     <T> void step(Lane lane, Supplier<T> work, ToLongFunction<T> then) {
         working = true;
-        context.loop().offload(lane, work, result -> {
+        context.offloadOptional(lane, "scrubbing", work, result -> {
             working = false;
-            restFor(then.applyAsLong(result));
+            restFor(result.map(then::applyAsLong).orElse(pauseBytes()));
         });
     }
 
