@@ -2,6 +2,7 @@ package tideline.lab.sim;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import tideline.sync.Role;
 import tideline.sync.State;
@@ -50,13 +51,15 @@ final class Nemesis {
     }
 
     /** Also cuts snapshots at any chunk, for long enough that the next may be of another kind or from another source. */
-    void cutSnapshots(int odds, int longestMillis) {
+    void cutSnapshots(Predicate<Message.Chunk> isCut, int usualMillis) {
         fleet.network().eavesdrop((from, to, message) -> {
-            if (message instanceof Message.Chunk && random.nextInt(odds) == 0) {
+            if (message instanceof Message.Chunk chunk && isCut.test(chunk)) {
                 later(0, () -> {
                     fleet.tell(() -> "a snapshot is cut on its way to " + to);
                     List.copyOf(to.sockets()).forEach(Socket::reset);
-                    later(random.nextInt(longestMillis), fleet.network().isolate(to));
+                    later(
+                            random.nextInt(usualMillis / 2, usualMillis * 3 / 2),
+                            fleet.network().isolate(to));
                     // Or the same snapshot would usually be resumed.
                     if (random.nextBoolean()) {
                         from.kill();
@@ -214,7 +217,7 @@ final class Nemesis {
         Machine spared = fleet.machines().getFirst();
         if (!victim.equals(spared) && spared.isUp() && spared.state() != State.RESTORING) {
             // It then comes back by way of another peer, which may never have had what was lost.
-            later(anyLengthMillis(), fleet.network().separate(victim, peerOf(victim, spared)));
+            later(random.nextInt(60_000), fleet.network().separate(victim, peerOf(victim, spared)));
             victim.damageLog();
         }
         return victim::start;

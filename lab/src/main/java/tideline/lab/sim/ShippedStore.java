@@ -57,7 +57,7 @@ final class ShippedStore implements AuditedStore {
         this.lineage = lineage;
         random = new SplittableRandom(fleet.random().nextLong());
         background =
-                new VirtualBackground(loop, random, machine.settings().role() == Role.TRAIN && random.nextBoolean());
+                new VirtualBackground(loop, random, machine.settings().role() == Role.TRAIN && random.nextInt(3) > 0);
         host = new VirtualStoreHost(loop, machine.disk(), random, background);
         reads = new ReadAudit(fleet.ledger());
         // The backlog's budget is also what an install may merge at once, so a small one has shards merged in parts.

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import tideline.lab.fleet.Folders;
 import tideline.log.LogLimits;
 import tideline.record.Thresholds;
+import tideline.store.snapshot.Chunk;
 import tideline.sync.Tuning;
 
 /**
@@ -93,7 +94,17 @@ final class StoreRun {
         } else {
             int longestAbsenceMillis = reclaimAfterMillis * (emphasis == Emphasis.PREPARED_SNAPSHOTS ? 1 : 3);
             nemesis.strikeAtRandom(emphasis == Emphasis.NONE ? oneOf(1_500, 5_000) : 15_000);
-            nemesis.cutSnapshots(emphasis == Emphasis.JOINS ? 100 : oneOf(10, 30), reclaimAfterMillis);
+            switch (emphasis) {
+                case PREPARED_SNAPSHOTS ->
+                    nemesis.cutSnapshots(
+                            chunk -> WatchedInstaller.kindOf(chunk.bytes()) == Chunk.Kind.SHARD_PAGE
+                                    && random.nextInt(10) == 0,
+                            reclaimAfterMillis);
+                default ->
+                    nemesis.cutSnapshots(
+                            _ -> random.nextInt(emphasis == Emphasis.JOINS ? 100 : 15) == 0,
+                            oneOf(500, 4_000, reclaimAfterMillis));
+            }
             // One stays, since a depot reclaims only what some peer holds.
             trains.subList(1, trains.size()).forEach(train -> nemesis.keepSendingAway(train, longestAbsenceMillis));
         }

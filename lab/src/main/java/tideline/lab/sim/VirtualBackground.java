@@ -16,7 +16,7 @@ import tideline.store.work.StoreHost;
  * what it has read and what it writes.
  */
 final class VirtualBackground {
-    private static final int PAUSES_TO_A_WAIT = 6;
+
     private static final int LONGEST_WAIT_MILLIS = 30_000;
 
     private final VirtualLoop loop;
@@ -136,7 +136,8 @@ final class VirtualBackground {
             }
             run = run.isDone() ? null : run;
             // An install is rare and brief, so a task seldom straddles one unless it is made to wait for it.
-            awaitsInstall = run != null && waitsForInstalls && random.nextInt(PAUSES_TO_A_WAIT) == 0;
+            // One that holds a lock and wants another has read something, and is about to act on it.
+            awaitsInstall = run != null && waitsForInstalls && random.nextInt(locksHeld > 0 ? 2 : 30) == 0;
             beginAfter(awaitsInstall ? LONGEST_WAIT_MILLIS : run != null || isWanted ? anyPauseMillis() : restMillis);
         }
     }

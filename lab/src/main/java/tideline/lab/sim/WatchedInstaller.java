@@ -27,6 +27,10 @@ final class WatchedInstaller implements SnapshotInstaller {
         this.closer = closer;
     }
 
+    static Chunk.Kind kindOf(byte[] chunk) {
+        return Chunk.Kind.values()[chunk[KIND_OFFSET]];
+    }
+
     @Override
     public void begin(ClockMap map, ClockMap floor) {
         tally.countIf(last == Chunk.Kind.SHARD_PAGE, Milestone.CUT_INSIDE_A_SHARD);
@@ -39,7 +43,7 @@ final class WatchedInstaller implements SnapshotInstaller {
     @Override
     public void add(byte[] chunk) {
         installer.add(chunk);
-        Chunk.Kind kind = Chunk.Kind.values()[chunk[KIND_OFFSET]];
+        Chunk.Kind kind = kindOf(chunk);
         kinds.add(kind);
         last = kind == Chunk.Kind.PART ? last : kind;
     }
