@@ -1,12 +1,16 @@
 package tideline.lab.sim;
 
 import java.util.random.RandomGenerator;
+import tideline.log.Log;
 import tideline.store.Store;
 
 /** A store as the audits see it: the stand-in that lets a seed run in milliseconds, or the shipped one. */
 interface AuditedStore extends Store {
     /** Once the lineage has been read, and before anything is applied. */
     void prepareSnapshots(boolean prepares);
+
+    /** Once the log has been replayed, and before the replica starts. */
+    default void startIndexes(Log log) {}
 
     /** What readers must see now. */
     Contents shown();

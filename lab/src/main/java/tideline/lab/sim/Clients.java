@@ -17,11 +17,14 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.sync.WriteOutcome;
 
-/** Makes edits of every kind to a few contended records, and checks each answer. No two values are the same. */
+/** Makes edits of every kind to a few contended records, and checks each answer. No two strings are the same. */
 final class Clients {
 
     /** Catch-ups and installs must not hold up a local write. Only a pause, or a slow disk, may. */
     private static final long PROMPT_MILLIS = 1_000;
+
+    private static final int FIRST_DEFINITIONS = 3;
+    private static final int EDITS_TO_A_DEFINITION = 150;
 
     private final Fleet fleet;
     private final Ledger ledger;
@@ -29,9 +32,11 @@ final class Clients {
     private final Set<Field> refused = new HashSet<>();
     private final List<ReplicaProcess> awaited = new ArrayList<>();
     private List<String> fieldNames = List.of("a", "b", "c");
+    private boolean usesIndexes;
     private int editsToADelete = 10;
     private int records = 12;
     private int longestValue = 20;
+    private int definitions;
     private long values;
     private WriteSet saved = WriteSet.EMPTY;
 
@@ -51,6 +56,11 @@ final class Clients {
         fieldNames = IntStream.range(0, fields)
                 .mapToObj(i -> Character.toString('a' + i))
                 .toList();
+    }
+
+    /** From now on edits have some values that repeat, and now and then one defines or drops an index. */
+    void useIndexes() {
+        usesIndexes = true;
     }
 
     /** Sends one batch of random edits, unless the replica is down. */
@@ -132,19 +142,33 @@ final class Clients {
 
     private void onRefused(Machine machine, List<Edit> edits, long sentAtMillis) {
         Violation.unless(machine.diskWasLimitedSince(sentAtMillis), "a write was refused, though the disk had room");
-        edits.forEach(edit ->
-                edit.fields().stream().filter(field -> field.json() != null).forEach(refused::add));
+        edits.forEach(edit -> edit.fields().stream().filter(Clients::isUnique).forEach(refused::add));
         fleet.tally().count(Milestone.WRITE_REFUSED);
     }
 
+    private static boolean isUnique(Field field) {
+        return field.json() instanceof byte[] json && json[0] == '"';
+    }
+
     private Edit anyEdit(Machine machine) {
+        if (usesIndexes && (definitions < FIRST_DEFINITIONS || random.nextInt(EDITS_TO_A_DEFINITION) == 0)) {
+            definitions++;
+            return new RandomQueries(random).anyDefinition();
+        }
         // A draw within a draw, so that the first records are hot.
         Key key = new Key("defects", "D" + random.nextInt(1 + random.nextInt(records)));
         Op op = random.nextInt(editsToADelete) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
         Merge merge = random.nextInt(4) == 0 ? Merge.LATEST : Merge.KEEP;
-        List<Field> fields = fieldNames.stream()
+        List<Field> fields = Stream.concat(
+                        fieldNames.stream(), usesIndexes ? RandomQueries.CODE_FIELDS.stream() : Stream.empty())
                 .filter(_ -> op != Op.DELETE && random.nextBoolean())
-                .map(name -> op == Op.PATCH && random.nextInt(8) == 0 ? Field.removal(name) : Field.of(name, value()))
+                .map(name -> op == Op.PATCH && random.nextInt(8) == 0
+                        ? Field.removal(name)
+                        : Field.of(
+                                name,
+                                RandomQueries.CODE_FIELDS.contains(name)
+                                        ? new RandomQueries(random).anyCode()
+                                        : value()))
                 .toList();
         Merged shown = machine.process().store().shown().get(key);
         List<Tag> resolves = shown != null && random.nextInt(4) == 0

@@ -31,7 +31,7 @@ enum Fault {
     JUMP_WALL_CLOCK,
     /** Sixteen bytes of the log are zeroed while the replica is down. */
     DAMAGE_LOG,
-    /** A file of a prepared snapshot, or of one that is being received, is lost or damaged. */
+    /** A file of an index, of a prepared snapshot or of one that is being received is lost or damaged. */
     SPOIL_CACHE;
 
     boolean needsShippedStore() {

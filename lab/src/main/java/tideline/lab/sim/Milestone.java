@@ -47,7 +47,11 @@ enum Milestone {
     CRASHED_DURING_A_SWEEP,
     FILE_COMPACTED,
     LARGE_RECORD_READ,
-    LOG_SALVAGED;
+    LOG_SALVAGED,
+    INDEX_ANSWERED,
+    /** It answered at once, and so had not been built again. */
+    INDEX_SURVIVED_AN_INSTALL,
+    INDEX_SURVIVED_A_RESTART;
 
     boolean needsShippedStore() {
         return compareTo(PREPARED_INSTALLED) >= 0;

@@ -63,6 +63,7 @@ final class ReplicaProcess {
         replica = Replica.open(machine.settings(), host, new Storage(atStart.disk(), lineage, log, store, salvage));
         storageAudit.check();
         fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
+        store.startIndexes(log);
         replica.start();
         return true;
     }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -12,6 +13,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
+import tideline.log.Log;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -46,6 +48,8 @@ final class ShippedStore implements AuditedStore {
     private final ReadAudit reads;
     private final OpenHandles snapshots = new OpenHandles();
     private final OpenHandles views = new OpenHandles();
+    private @Nullable QueryAudit queries;
+    private boolean hasJustInstalled;
     private WriteSet audited = WriteSet.EMPTY;
     private long auditedSequence = -1;
 
@@ -74,6 +78,15 @@ final class ShippedStore implements AuditedStore {
             store.prepareSnapshots(
                     new PreparationPolicy(reach, 1, 1, oneOf(100, 1_000), oneOf(500, 2_000, 8_000), true));
         }
+    }
+
+    @Override
+    public void startIndexes(Log log) {
+        queries = new QueryAudit(folder, store, log, lineage, machine.disk(), random);
+        if (random.nextBoolean()) {
+            query(Milestone.INDEX_SURVIVED_A_RESTART);
+        }
+        queryLater();
     }
 
     @Override
@@ -111,6 +124,10 @@ final class ShippedStore implements AuditedStore {
             }
         }
         audited = expected.writes();
+        if (hasJustInstalled) {
+            hasJustInstalled = false;
+            query(Milestone.INDEX_SURVIVED_AN_INSTALL);
+        }
     }
 
     @Override
@@ -220,7 +237,11 @@ final class ShippedStore implements AuditedStore {
     @Override
     public void close() {
         fleet.tally().countIf(background.isHalfway("store-sweep"), Milestone.CRASHED_DURING_A_SWEEP);
-        background.kill();
+        if (queries == null) {
+            background.kill();
+        } else {
+            queries.close(background);
+        }
         snapshots.closeAll();
         views.closeAll();
         store.close();
@@ -230,6 +251,21 @@ final class ShippedStore implements AuditedStore {
     private void noteInstall() {
         fleet.tally().countIf(background.isHalfway("store-sweep"), Milestone.INSTALLED_DURING_A_SWEEP);
         background.noteInstall();
+        hasJustInstalled = random.nextBoolean();
+    }
+
+    private void query(Milestone ifByIndex) {
+        fleet.tally().countIf(Objects.requireNonNull(queries).check(shown()), ifByIndex);
+    }
+
+    private void queryLater() {
+        loop.schedule(random.nextInt(LONGEST_GAP_MILLIS / 2), () -> {
+            queryLater();
+            if (machine.status().diskFull()) {
+                Objects.requireNonNull(queries).makeRoom();
+            }
+            query(Milestone.INDEX_ANSWERED);
+        });
     }
 
     /** What RocksDB and slow clients do at times of their own. */

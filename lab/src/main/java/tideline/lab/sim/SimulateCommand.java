@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
         name = "simulate",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
-        description = "Runs the shipped protocol and log on virtual time, network and disk, under random faults.")
+        description =
+                "Runs the shipped protocol and log, and if asked the store, on virtual time, network and disk, under random faults.")
 public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "The first seed. A fresh one unless given.")
     long firstSeed = RandomGenerator.getDefault().nextLong(1_000_000_000_000L);
@@ -48,6 +49,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws JsonProcessingException {
+        // The store warns of each cache that a fault spoils.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "error");
         if (replicas > 0) {
             System.err.println("seed " + firstSeed);
             RailwayDay.Report report = new RailwayDay(firstSeed, speedUp, System.err::println).run(replicas);

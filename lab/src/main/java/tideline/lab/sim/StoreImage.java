@@ -30,7 +30,8 @@ sealed interface StoreImage {
 
         /** Deletes or damages one of the files that the store promises to do without. */
         void spoilCache(RandomGenerator random) {
-            Path cache = folder.resolve(random.nextBoolean() ? "incoming" : "prepared");
+            Path cache = folder.resolve(
+                    List.of("incoming", "prepared", QueryAudit.FOLDER).get(random.nextInt(3)));
             try (Stream<Path> tree = Files.exists(cache) ? Files.walk(cache) : Stream.empty()) {
                 List<Path> files = tree.filter(Files::isRegularFile).sorted().toList();
                 if (!files.isEmpty()) {

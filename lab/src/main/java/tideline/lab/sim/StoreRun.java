@@ -143,6 +143,9 @@ final class StoreRun {
         fleet.prepareSnapshots(emphasis == Emphasis.PREPARED_SNAPSHOTS || random.nextBoolean());
         fleet.clients().use(oneOf(4, 12, 30), emphasis == Emphasis.JOINS ? 300 : oneOf(10, 100, 300));
         fleet.clients().shapeEdits(oneOf(3, 8), oneOf(3, 10));
+        if (random.nextBoolean()) {
+            fleet.clients().useIndexes();
+        }
     }
 
     private List<Machine> addDepots() {

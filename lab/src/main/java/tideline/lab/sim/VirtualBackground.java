@@ -77,6 +77,9 @@ final class VirtualBackground {
         @Nullable
         Coroutine run;
 
+        @Nullable
+        TurnLock awaited;
+
         int locksHeld;
         long appointment;
         long restMillis;
@@ -150,9 +153,11 @@ final class VirtualBackground {
         public void lock() {
             if (running instanceof Task task) {
                 if (!isHeldByCurrentThread()) {
+                    task.awaited = this;
                     do {
                         task.pause();
                     } while (!tryLock());
+                    task.awaited = null;
                     holder = task;
                 } else {
                     super.lock();
@@ -160,9 +165,15 @@ final class VirtualBackground {
                 task.locksHeld++;
             } else {
                 while (!tryLock()) {
-                    Objects.requireNonNull(holder).step();
+                    blocker().step();
                 }
             }
+        }
+
+        /** The holder, or whoever keeps that waiting. */
+        private Task blocker() {
+            Task task = Objects.requireNonNull(holder);
+            return task.awaited instanceof TurnLock next && next.isLocked() ? next.blocker() : task;
         }
 
         @Override

@@ -155,6 +155,9 @@ final class IndexKeeper {
 
     /** Damage is mended at once. Any other failure is likely to come again, so the build waits. */
     void fail(RuntimeException failure) {
+        if (!(failure instanceof IndexFailure)) {
+            host.report("indexing", failure);
+        }
         LOG.warn(
                 "the index in {} will be built again: {}", index.folder().path().getFileName(), failure.toString());
         if (!(failure instanceof IndexFailure known && known.isDamage()) || nextPauseNanos > FIRST_PAUSE_NANOS) {

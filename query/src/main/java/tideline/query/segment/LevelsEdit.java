@@ -38,12 +38,15 @@ public final class LevelsEdit implements AutoCloseable {
         killsIn(row.segment()).set(row.item());
     }
 
+    /** Only the live ones, since the death of a row that is dead already would be taken to make its successor stale. */
     public void killAll(Levels levels, KeyRange range) {
-        for (IndexSegment segment : levels.segments().map(LiveSegment::segment).toList()) {
+        for (LiveSegment live : levels.segments().toList()) {
+            IndexSegment segment = live.segment();
             int from = segment.rows().firstAtOrAfter(range.from());
             int until = range.until() instanceof byte[] key ? segment.rows().firstAtOrAfter(key) : segment.rowCount();
             if (from < until) {
                 killsIn(segment).set(from, until);
+                killsIn(segment).andNot(live.dead());
             }
         }
     }

@@ -8,6 +8,7 @@ import tideline.clock.MalformedException;
 import tideline.clock.Spans;
 import tideline.sync.Role;
 import tideline.sync.Status;
+import tideline.sync.local.Confirmations;
 import tideline.sync.local.Context;
 import tideline.sync.receive.Inbound;
 import tideline.sync.send.Outbound;
@@ -57,6 +58,7 @@ final class Session implements Inbound.Link {
     private long heartbeatSentMillis;
     private Holding mapSent;
     private long mapSentMillis;
+    private long creditedSalvagings;
     private long positionSent = -1;
     private long positionBeforeMap = -1;
 
@@ -197,6 +199,11 @@ final class Session implements Inbound.Link {
     }
 
     void pump() {
+        Confirmations confirmations = parts.source().confirmations();
+        if (creditedSalvagings != confirmations.salvagings()) {
+            creditedSalvagings = confirmations.salvagings();
+            confirmations.confirm(link, heldByPeer());
+        }
         revocations.pump();
         inbound.pump(isStreaming());
         outbound.pump();

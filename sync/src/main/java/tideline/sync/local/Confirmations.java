@@ -15,6 +15,7 @@ import tideline.sync.wire.Peer;
 public final class Confirmations {
     private final Context context;
     private ClockMap written;
+    private long salvagings;
     private ClockMap confirmed;
     private ClockMap onNeighbours = ClockMap.EMPTY;
     private ClockMap heldByDepots = ClockMap.EMPTY;
@@ -95,6 +96,16 @@ public final class Confirmations {
 
     public ClockMap ownPartOf(ClockMap map) {
         return map.writtenBy(context.name(), context.lineage());
+    }
+
+    /** Counts the times that writes have come back from a damaged log. A peer may have had those all along. */
+    public long salvagings() {
+        return salvagings;
+    }
+
+    void tookBack(List<Block> salvaged) {
+        ownPartOf(salvaged).heads().forEach(this::wrote);
+        salvagings++;
     }
 
     void wrote(Tag last) {

@@ -83,7 +83,7 @@ public final class Salvager {
             switch (outcome) {
                 case Delivery.Logged logged -> {
                     placedThrough = logged.logEnd();
-                    confirmations.ownPartOf(logged.fresh()).heads().forEach(confirmations::wrote);
+                    confirmations.tookBack(logged.fresh());
                 }
                 case Delivery.Rejected(String reason) ->
                     throw new IllegalStateException("a salvaged block was rejected: " + reason);

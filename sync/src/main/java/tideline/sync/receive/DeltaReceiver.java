@@ -187,7 +187,8 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
             switch (next) {
                 case Sound(var blocks) -> {
                     blocks.forEach(block -> link.sent(block.spans()));
-                    var delivery = new Delivery(this, blocks, first.backlog, outcome -> onLogged(first, outcome));
+                    var delivery =
+                            new Delivery(this, blocks, first.backlog, outcome -> onLogged(first, blocks, outcome));
                     sink.committer().deliver(delivery);
                 }
                 case Unsound(var problem) -> peer.drop(problem);
@@ -195,7 +196,7 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         }
     }
 
-    private void onLogged(Arrival arrival, Delivery.Outcome outcome) {
+    private void onLogged(Arrival arrival, List<Block> blocks, Delivery.Outcome outcome) {
         switch (outcome) {
             case Delivery.Rejected(var reason) -> peer.drop(reason);
             case Delivery.Logged(var fresh, long duplicates, long logEnd) -> {
@@ -205,7 +206,7 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
                 sampledBytes += arrival.sizeBytes;
                 sampledWrites += Blocks.writeCount(fresh) + duplicates;
                 // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
-                sink.confirmations().confirm(peer, sink.confirmations().ownPartOf(fresh));
+                sink.confirmations().confirm(peer, sink.confirmations().ownPartOf(blocks));
                 if (!closed) {
                     loggedThrough = arrival.through;
                     link.logged(arrival.through, logEnd);
