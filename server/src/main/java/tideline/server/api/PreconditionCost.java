@@ -12,6 +12,7 @@ import tideline.record.Merged;
 import tideline.record.Precondition;
 import tideline.record.merge.RecordState;
 import tideline.server.api.ReadScheduler.Reading;
+import tideline.server.http.Quota;
 import tideline.server.http.Request;
 import tideline.store.Store;
 import tideline.store.View;
@@ -30,9 +31,11 @@ final class PreconditionCost {
 
     private final Store store;
     private final ReadScheduler scheduler;
+    private final Quota reads;
     private final Semaphore heavy = new Semaphore(1, true);
 
-    PreconditionCost(Store store, ReadScheduler scheduler) {
+    PreconditionCost(Store store, ReadScheduler scheduler, Quota reads) {
+        this.reads = reads;
         this.store = store;
         this.scheduler = scheduler;
     }
@@ -45,6 +48,7 @@ final class PreconditionCost {
                 .distinct()
                 .toList();
         if (!keys.isEmpty() && !areLight(keys)) {
+            request.join(reads);
             scheduler.run(Reading.ofView((view, _) -> weigh(keys, view)), request, OutputStream.nullOutputStream());
             request.acquire(heavy);
         }
@@ -52,6 +56,7 @@ final class PreconditionCost {
 
     void release(Request request) {
         request.release(heavy);
+        request.release(reads.places());
     }
 
     private boolean areLight(List<Key> keys) {
