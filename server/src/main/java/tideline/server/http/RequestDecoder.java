@@ -26,6 +26,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     private final Channel channel;
     private final BooleanSupplier hasRoom;
     private volatile boolean midRequest;
+    private boolean isDiscarding;
 
     /** @param hasRoom whether more may be decoded. Whoever makes room calls {@link #resumeIfPaused}. */
     RequestDecoder(Channel channel, BooleanSupplier hasRoom) {
@@ -51,8 +52,18 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
+    /** Reads on, but drops all that is not yet decoded. On the channel's thread. */
+    void discardRest() {
+        isDiscarding = true;
+        resume();
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) throws Exception {
+        if (isDiscarding) {
+            bytes.skipBytes(bytes.readableBytes());
+            return;
+        }
         if (!hasRoom.getAsBoolean()) {
             channel.config().setAutoRead(false);
         }
@@ -85,7 +96,7 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
-    private boolean isPaused() {
+    boolean isPaused() {
         return !channel.config().isAutoRead();
     }
 

@@ -42,6 +42,8 @@ final class Wire extends ChannelInboundHandlerAdapter {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(3);
     private static final Duration HALF_OPEN = Duration.ofSeconds(2);
+    private static final Duration PIPELINE_PATIENCE = Duration.ofSeconds(2);
+    private static final long NOT_SERVING = Long.MIN_VALUE;
     private static final long ALARM_MILLIS = 500;
     private static final Optional<Part> END = Optional.of(new End());
 
@@ -55,6 +57,7 @@ final class Wire extends ChannelInboundHandlerAdapter {
 
     private ChannelFuture sent;
     private volatile long deadlineNanos;
+    private volatile long servingSinceNanos = NOT_SERVING;
     private volatile boolean inputEnded;
     private volatile long inputEndedAtNanos;
 
@@ -85,6 +88,9 @@ final class Wire extends ChannelInboundHandlerAdapter {
             } else if (parts.isEmpty()) {
                 decoder.resumeIfPaused();
             }
+            if (part.orElse(null) instanceof Head) {
+                servingSinceNanos = System.nanoTime();
+            }
             return part.orElse(null);
         } catch (InterruptedException _) {
             throw new InterruptedIOException();
@@ -96,6 +102,26 @@ final class Wire extends ChannelInboundHandlerAdapter {
         if (parts.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
             parts.add(Optional.empty());
         }
+        dropPipelineIfHeldUp();
+    }
+
+    /**
+     * Only reading shows that a client has gone, and reading pauses for requests that are pipelined behind a long one.
+     * So those are dropped, and the connection will close without answering them, which HTTP tells clients to expect.
+     */
+    private void dropPipelineIfHeldUp() {
+        long sinceNanos = servingSinceNanos;
+        if (sinceNanos != NOT_SERVING
+                && System.nanoTime() - sinceNanos > PIPELINE_PATIENCE.toNanos()
+                && decoder.isPaused()
+                && parts.stream().flatMap(Optional::stream).anyMatch(Wire::endsOrBeginsRequest)) {
+            decoder.discardRest();
+            parts.add(END);
+        }
+    }
+
+    private static boolean endsOrBeginsRequest(Part part) {
+        return part instanceof Head || (part instanceof Content content && content.last());
     }
 
     /** Whether some of a request has come, but not all. */
@@ -123,6 +149,9 @@ final class Wire extends ChannelInboundHandlerAdapter {
         }
         if (sentBefore.cause() != null) {
             throw new IOException("the client has gone", sentBefore.cause());
+        }
+        if (message instanceof LastHttpContent) {
+            servingSinceNanos = NOT_SERVING;
         }
         sentBefore = sent;
         sent = channel.writeAndFlush(message);

@@ -132,6 +132,17 @@ class ReadSchedulerTest implements Handler {
         eventually("it has ended", lastingViews::isEmpty);
     }
 
+    @Test
+    void aReadEndsWithItsClientEvenIfMoreRequestsWereSentBehindIt() throws Exception {
+        start(1 << 30);
+        Socket client = ask("/stream/" + Long.MAX_VALUE + "/0");
+        client.getOutputStream()
+                .write("GET /run/1/1 HTTP/1.1\r\n\r\n".repeat(100).getBytes(ISO_8859_1));
+        eventually("it has begun", () -> !lastingViews.isEmpty());
+        client.close();
+        eventually("it has ended", lastingViews::isEmpty);
+    }
+
     @Override
     public Response handle(Request request) {
         List<String> path = request.target().path();
