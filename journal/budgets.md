@@ -42,6 +42,7 @@ The flood itself then found no way to exhaust the heap, but three ways to take e
 | put a stale `If-Match` on a large record | They queued for their turn without limit. | They count as reads. |
 
 The last of these then showed a fourth fault. Their work went on after they had left, because a connection that is paused with pipelined requests is not being read, and
-only reading shows that a client has gone. Such requests are now dropped once the one before them has taken two seconds.
+only reading shows that a client has gone. Such requests are now dropped once the one before them has taken two seconds. And a fifth: 3,500 queries sent in chunks of one byte kept
+every place for reads long after their clients had left, since each chunk was handed to another thread. The decoder now joins them.
 
 RUNS

@@ -4,12 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import tideline.budget.Limit;
@@ -71,7 +74,7 @@ final class RequestDecoder extends HttpRequestDecoder {
         if (hasRoom.getAsBoolean()) {
             channel.config().setAutoRead(true);
             midRequest = true;
-            super.decode(context, bytes, out);
+            decodeJoiningChunks(context, bytes, out);
             midRequest = out.isEmpty() || !(out.getLast() instanceof LastHttpContent);
         }
     }
@@ -82,6 +85,34 @@ final class RequestDecoder extends HttpRequestDecoder {
         if (!isPaused()) {
             super.channelReadComplete(context);
         }
+    }
+
+    /** Each part is handed to another thread, which for a chunk of one byte would cost far more than sending it did. */
+    private void decodeJoiningChunks(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) throws Exception {
+        int start = bytes.readerIndex();
+        int before;
+        do {
+            before = bytes.readerIndex();
+            super.decode(context, bytes, out);
+        } while (bytes.readerIndex() > before
+                && bytes.isReadable()
+                && bytes.readerIndex() - start < MAX_CHUNK_BYTES
+                && (out.isEmpty() || isMiddleOfBody(out.getLast())));
+        if (out.size() > 2) {
+            ByteBuf joined = Unpooled.buffer();
+            List<Object> parts = List.copyOf(out);
+            for (Object part : parts.subList(0, parts.size() - 1)) {
+                joined.writeBytes(((HttpContent) part).content());
+                ReferenceCountUtil.release(part);
+            }
+            out.clear();
+            out.add(new DefaultHttpContent(joined));
+            out.add(parts.getLast());
+        }
+    }
+
+    private static boolean isMiddleOfBody(Object part) {
+        return part instanceof HttpContent && !(part instanceof LastHttpContent);
     }
 
     /** Calls this handler and not the pipeline, where TLS would swallow a read that has no bytes. */

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpContent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,20 @@ class RequestDecoderTest {
             decoder.resumeIfPaused();
             channel.runPendingTasks();
         }
+    }
+
+    @Test
+    void tinyChunksAreJoined() {
+        var channel = new EmbeddedChannel();
+        channel.pipeline().addLast(new RequestDecoder(channel, () -> true));
+        String chunks = "1\r\nx\r\n1\r\ny\r\n".repeat(500) + "0\r\n\r\n";
+
+        channel.writeInbound(
+                Unpooled.copiedBuffer("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks, US_ASCII));
+
+        List<Object> parts = List.copyOf(channel.inboundMessages());
+        assertEquals(3, parts.size(), "a head, a body and its end");
+        assertEquals("xy".repeat(500), ((HttpContent) parts.get(1)).content().toString(US_ASCII));
     }
 
     /** Passes on bytes, but never a read that has none. */
