@@ -257,11 +257,11 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         context.changed();
     }
 
-    /** A train stays while its upload is far from done, and while it has part of a snapshot that only this depot has. */
+    /** A train stays while it has a backlog of its own to upload, and while it has part of a snapshot that only this depot has. */
     void onInvitedElsewhere(Session depot) {
         if (!context.isDepot()
                 && parts.source().confirmations().unsentWrites()
-                        <= context.tuning().liveWrites() / 10
+                        <= context.tuning().liveWrites()
                 && parts.sink().installation().hasNothingStaged()) {
             depotChange.lookBeyond(depot);
         }

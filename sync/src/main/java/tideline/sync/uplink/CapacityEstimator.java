@@ -26,7 +26,7 @@ final class CapacityEstimator {
     private static final int PERIODS_BETWEEN_PROBES = 60;
 
     /** Those that were stopped may go on draining for a second or two. */
-    private static final int LONGEST_PROBE_PERIODS = 6;
+    private static final int LONGEST_PROBE_PERIODS = 5;
 
     /**
      * One period's rates, in bytes a second.
@@ -48,6 +48,7 @@ final class CapacityEstimator {
     private boolean hasRoom;
 
     void add(Sample sample) {
+        Sample before = recent.isEmpty() ? sample : recent.getLast();
         growing = sample.total() > NOISE * capacity();
         // If the link had shrunk, or other traffic had taken it, each transfer would have slowed as well.
         boolean hasFewer = NOISE * sample.load() < fullest.load() && NOISE * sample.typical() > fullest.typical();
@@ -56,7 +57,7 @@ final class CapacityEstimator {
         periodsUntilProbe--;
         if (sample.load() < NOISE || (hasRoom && hadRoom)) {
             uncrowdedRate = Math.max(
-                    sample.typical(), recent.isEmpty() ? 0 : recent.getLast().typical());
+                    sample.typical(), before.typical());
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
         } else if (hasFewer && !hasRoom && sample.typical() > NOISE * uncrowdedRate) {
             // Fewer transfers still fill the link, so fewer yet may be faster yet.
@@ -64,7 +65,8 @@ final class CapacityEstimator {
         } else if (periodsUntilProbe <= -LONGEST_PROBE_PERIODS) {
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
         }
-        uncrowdedRate = Math.max(uncrowdedRate, sample.typical());
+        // Only what two periods show counts, since a proxy or a paused peer can release its bytes in a burst.
+        uncrowdedRate = Math.max(uncrowdedRate, Math.min(sample.typical(), before.typical()));
         recent.addLast(sample);
         if (recent.size() > CAPACITY_PERIODS) {
             recent.removeFirst();
@@ -83,7 +85,8 @@ final class CapacityEstimator {
 
     /** How many whole transfers should run. */
     int transfers() {
-        double filling = capacity() / uncrowdedRate;
+        // A moment in which every peer stalls must not pass for a reason to let them all in.
+        double filling = Math.min(capacity() / uncrowdedRate, Math.max(1, GAIN * fullest.load()));
         return Math.max(
                 1, (int) (isProbing() ? PROBING_GAIN * filling : Math.ceil((growing ? GROWING_GAIN : GAIN) * filling)));
     }

@@ -126,9 +126,9 @@ public final class Scheduler {
                 .ifPresent(backlog -> backlog.inviteToLookElsewhere(nowMillis));
     }
 
-    /** How long a train that came now would wait. */
+    /** How long a train that came now would wait. Until some do wait, the link's capacity may be far more than it seems. */
     public long newcomersWaitMillis() {
-        return millisToSend(ranked);
+        return urgentFillsLink() || ranked.stream().anyMatch(backlog -> !backlog.isRunning()) ? millisToSend(ranked) : 0;
     }
 
     /**
