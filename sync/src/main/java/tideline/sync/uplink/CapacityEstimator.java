@@ -56,8 +56,7 @@ final class CapacityEstimator {
         hasRoom = hasFewer && sample.total() < ROOMY_SHARE * capacity();
         periodsUntilProbe--;
         if (sample.load() < NOISE || (hasRoom && hadRoom)) {
-            uncrowdedRate = Math.max(
-                    sample.typical(), before.typical());
+            uncrowdedRate = Math.max(sample.typical(), before.typical());
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
         } else if (hasFewer && !hasRoom && sample.typical() > NOISE * uncrowdedRate) {
             // Fewer transfers still fill the link, so fewer yet may be faster yet.

@@ -128,7 +128,9 @@ public final class Scheduler {
 
     /** How long a train that came now would wait. Until some do wait, the link's capacity may be far more than it seems. */
     public long newcomersWaitMillis() {
-        return urgentFillsLink() || ranked.stream().anyMatch(backlog -> !backlog.isRunning()) ? millisToSend(ranked) : 0;
+        return urgentFillsLink() || ranked.stream().anyMatch(backlog -> !backlog.isRunning())
+                ? millisToSend(ranked)
+                : 0;
     }
 
     /**
