@@ -63,9 +63,26 @@ Both are back as they were, and scheduled reads got a window nearly seven times 
 
 The first mend broke an older test: a replica on a full disk could no longer replay as much as it had held. A start may now use three fifths of the heap, as before.
 
-**What remains.** The long form still fails on some seeds, in two ways. Neither has given a wrong answer. Of the last five fresh seeds at 256 MB, with loads of 30 MB, two passed.
+## The last two failures
 
-- *One batch that adds over a million fields to one record* takes some 220 bytes a field on its way to the log, as edits and in `Standing`. That ended a 256 MB depot
-  (`--seed 642342267966 --load 30`), and not one of 512 MB. The cure is to keep a request's fields as offsets into its body, and to let `Standing` forget the fields that no later edit names.
-- *A crowd reading a record of 1.5 million fields* waits more than two minutes (`--seed 642342267967 --load 30`). Each read is many passes without a pause, a small heap
-  has one permit for long reads, and other long reads queue behind them. Such records need a permit of their own, and fewer passes.
+For a while the long form still failed on three of five fresh seeds, in two ways. Neither gave a wrong answer.
+
+*One batch that adds over a million fields to one record* ended a 256 MB depot (`--seed 642342267966 --load 30`). It took some 220 bytes a field on its way to the log,
+two thirds of that in `Standing`. We had meant to pack the request's fields, and to teach `Standing` to forget. Neither was needed. Such a batch is now taken in parts
+of 65,536 fields, and each part meets the parts before it as a large record, which the code could already read. The merge model checks this path with parts of one or two fields.
+
+*A crowd reading a record of 1.5 million fields* waited more than two minutes (`--seed 642342267967 --load 30`). This took two attempts.
+
+1. Stack samples showed each pass putting names into its window only to push them out again. A sample of the names now plans where each window will end.
+   The seed still failed, beside other tests on the same six cores. One sweep took 2.7 s with names in sequence, and 3.9 s with random ones.
+2. The request that had timed out was a list of collections. It had queued behind the other readers of that record, read it, and then queued behind all of them again to do
+   a moment's more work. So a read whose window overflows now trades its permit for one that only wide records use, with a larger window. A sweep takes 2.1 s, other reads
+   no longer wait for it, and the seed passed.
+
+We did not pack a window into arrays. It would take perhaps a sixth of the passes, but it is a second representation of a field, for records that nobody should have.
+
+With `--load 30` and 256 MB, the first seed passed after the first change, in 346 s, and the second after both, in 283 s. Five fresh seeds then passed of five tried
+(806385211941 to 806385211943, 490832507313 and 490832507314), in 37 to 196 s and with at most 491 MB resident.
+
+**What remains.** Reading such a record still takes time in proportion to the square of its size, and its readers go one at a time. We did not run the default `--load 150`,
+which can draw a record of seven million fields. By these figures, 32 readers of that would still wait more than two minutes.
