@@ -20,7 +20,7 @@ None of the losers was built.
 | question | options | why this one |
 |---|---|---|
 | A bookmark of two 800 KB values | Sort by the first kilobyte only; refuse the query; **name the record and hash its values** | The first is silently wrong. The second lets one odd record break every sort of a collection. The third fails only if that very record changes between pages. |
-| A waiting query | Charge for the parsed query; spool it; **keep its text, and parse it again** | Parsed, it can be a hundred times its text. With 72 KB of text and 1,600 reads, no further accounting is needed, and the permits for large queries went. |
+| A waiting query | Charge for the parsed query; spool it; **keep its text, and parse it again** | Parsed, it can be a hundred times its text. With 72 KB of text and 1,600 reads, no further accounting is needed. We first made that the limit, but the independent check sends an `$in` of 20,000 values, so 16 queries at a time may be larger. |
 | `If-Match` on 3.2 million fields | Check it away from the commit, and there prove only that the record is unchanged; limit the stored size; **limit the visible size, weighed as a read** | The first can starve on a busy record, and is unsound if a removal is reclaimed in between. The stored size includes garbage, so the same request would pass or fail by the luck of compaction. |
 | Cancelling within a record | A scoped value that any loop can check; **a callback that the search is handed** | A read may flush the store or advance an index on its own thread, and an ambient check would have cancelled those half-way. |
 | A full disk | Higher floors of free space; **ask derived data to give way, and try the write again** | Floors do nothing when another program fills the disk. We kept them too. |

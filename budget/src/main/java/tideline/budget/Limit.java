@@ -18,7 +18,8 @@ public enum Limit {
             "The records that one request puts conditions on may hold %s bytes, with 80 more for each field."
                     + " Split the request, or leave out the condition."),
 
-    QUERY_BYTES(72 << 10, 413, "A query may have %s bytes. Split it."),
+    QUERY_BYTES(256 << 10, 413, "A query may have %s bytes. Split it."),
+    QUERY_VALUES(40_000, 400, "A query may hold %s JSON values. Split it."),
     QUERY_DEPTH(64, 400, "JSON in a query may be nested %s deep. Flatten it."),
     QUERY_CONDITIONS(256, 400, "A selector may have %s conditions. Use $in for a list of values."),
     PATH_PARTS(64, 400, "A field's path may have %s parts. Shorten it."),
@@ -31,6 +32,7 @@ public enum Limit {
 
     READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
     WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
+    LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),
     FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
     LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later.");
 

@@ -27,7 +27,7 @@ public record InputNode(
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new BadQueryException(what, "send a JSON object, in braces.");
             }
-            InputNode whole = read(parser, "", "");
+            InputNode whole = read(parser, "", "", new int[] {Limit.QUERY_VALUES.max()});
             if (parser.nextToken() != null) {
                 throw new BadQueryException(what, "something follows the JSON object. Send just the one.");
             }
@@ -89,8 +89,11 @@ public record InputNode(
         }
     }
 
-    private static InputNode read(JsonParser json, String fullPlace, String name) throws IOException {
+    private static InputNode read(JsonParser json, String fullPlace, String name, int[] valuesLeft) throws IOException {
         String place = fullPlace.substring(0, Math.min(fullPlace.length(), MAX_PLACE_CHARS));
+        if (--valuesLeft[0] < 0) {
+            throw new BadQueryException(place, Limit.QUERY_VALUES.explanation());
+        }
         if (json.getParsingContext().getNestingDepth() > Limit.QUERY_DEPTH.max()) {
             throw new BadQueryException(place, Limit.QUERY_DEPTH.explanation());
         }
@@ -98,7 +101,7 @@ public record InputNode(
         List<InputNode> children = new ArrayList<>();
         if (token == JsonToken.START_ARRAY) {
             while (json.nextToken() != JsonToken.END_ARRAY) {
-                children.add(read(json, place + "[" + children.size() + "]", ""));
+                children.add(read(json, place + "[" + children.size() + "]", "", valuesLeft));
             }
             Value array =
                     new Value.Array(children.stream().map(InputNode::value).toList());
@@ -108,7 +111,7 @@ public record InputNode(
             Map<String, Value> members = new LinkedHashMap<>();
             while (json.nextFieldName() instanceof String member) {
                 json.nextToken();
-                InputNode child = read(json, place.isEmpty() ? member : place + "." + member, member);
+                InputNode child = read(json, place.isEmpty() ? member : place + "." + member, member, valuesLeft);
                 child.require(members.put(member, child.value) == null, "this comes twice. Give it once.");
                 children.add(child);
             }

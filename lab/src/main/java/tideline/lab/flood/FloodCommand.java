@@ -29,7 +29,7 @@ import tideline.sync.Role;
 public final class FloodCommand implements Callable<Integer> {
     /** Just under each limit, which is where a request costs most, and then beyond them all. */
     private static final List<Integer> SIZES =
-            List.of(0, 1_000, 15_000, 15_000, 70_000, 70_000, 1_000_000, 16_000_000, 20_000_000);
+            List.of(0, 1_000, 15_000, 15_000, 70_000, 250_000, 1_000_000, 16_000_000, 20_000_000);
 
     @Option(names = "--seed", description = "If not a fresh one. It fixes the requests, not the timing.")
     @Nullable

@@ -30,6 +30,9 @@ import tideline.sync.State;
 
 /** The calls that search: queries, live queries, and the list of conflicts. */
 final class Queries {
+    /** Every read may keep this much text while it waits. A query of 64 KB still has room for its bookmark. */
+    private static final int LARGE_QUERY_BYTES = 72 << 10;
+
     /** Takes an answer, which it may write any number of times, but only before it returns. */
     interface Receiver {
         void take(JsonOutput.Content members, OutputStream out) throws IOException;
@@ -40,6 +43,7 @@ final class Queries {
     private final Reads reads;
     private final QueryEngine engine;
     private final ReadScheduler scheduler;
+    private final Quota largeQueries = new Quota(Limit.LARGE_QUERIES);
     private final Quota liveQueries = new Quota(Limit.LIVE_QUERIES);
 
     Queries(Node node, Reads reads, QueryEngine engine, ReadScheduler scheduler) {
@@ -53,6 +57,9 @@ final class Queries {
     Response query(Call call) throws IOException {
         Request request = call.request();
         byte[] text = request.body(Limit.QUERY_BYTES.max(), Limit.QUERY_BYTES.explanation());
+        if (text.length > LARGE_QUERY_BYTES) {
+            request.join(largeQueries);
+        }
         request.releaseBody();
         var query = new PendingQuery(text, request, scheduler);
         State state = reads.awaitCondition(call);

@@ -66,7 +66,9 @@ class LimitsTest {
 
     @Test
     void aQueryBeyondALimitIsToldWhich() throws Exception {
-        assertRefused(Limit.QUERY_BYTES, query("\"selector\":{\"a\":{\"$in\":[" + list(20_000, i -> "" + i) + "]}}"));
+        assertRefused(
+                Limit.QUERY_BYTES, query("\"selector\":{\"a\":{\"$in\":[" + list(30_000, i -> "10000000" + i) + "]}}"));
+        assertRefused(Limit.QUERY_VALUES, query("\"selector\":{\"a\":{\"$in\":[" + list(40_000, _ -> "1") + "]}}"));
         assertRefused(Limit.QUERY_CONDITIONS, query("\"selector\":{\"$or\":[" + list(257, i -> "{\"a\":1}") + "]}"));
         assertRefused(Limit.QUERY_DEPTH, query("\"selector\":{\"a\":" + "[".repeat(64) + "]".repeat(64) + "}"));
         assertRefused(Limit.PATH_PARTS, query("\"fields\":[\"a" + ".a".repeat(64) + "\"]"));
