@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -28,6 +29,9 @@ public final class Sockets implements AutoCloseable {
 
     /** Left alone, the kernel queues megabytes, and on a slow link an acknowledgement waits seconds behind them. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 128 * 1024;
+
+    /** A busy thread comes round only a few times a second, and Netty's 16 would leave a newcomer behind a crowd for long. */
+    private static final int MAX_ACCEPTED_AT_ONCE = 256;
 
     private final boolean epoll;
     private final EventLoopGroup threads;
@@ -61,6 +65,9 @@ public final class Sockets implements AutoCloseable {
                 .channelFactory(() -> epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTED_AT_ONCE))
                 .childHandler(initializer(onAccepted))
                 .bind(address.resolve())
                 .awaitUninterruptibly();
