@@ -1,5 +1,6 @@
 package tideline.lab.sim;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tideline.log.LogLimits;
 import tideline.sync.CatchUpMode;
+import tideline.sync.Role;
 import tideline.sync.Settings;
 import tideline.sync.Tuning;
 import tideline.sync.wire.Versions;
@@ -60,14 +62,11 @@ final class RandomRun {
     private void run() {
         buildFleet();
         if (isCrowded) {
-            fleet.network().share(List.of(fleet.at("depot-1")), oneOf(1, 2, 5), oneOf(20, 500));
+            beginWithAStorm();
         }
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> !fault.needsShippedStore())
-                .filter(fault -> fault == Fault.TUNNEL
-                        || fault == Fault.RESET_CONNECTION
-                        || (isCrowded && fault == Fault.STORM)
-                        || random.nextInt(5) < 2)
+                .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 .toList();
         Nemesis nemesis = new Nemesis(fleet, faults);
         nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
@@ -75,6 +74,22 @@ final class RandomRun {
             nemesis.lieInWait();
         }
         new FaultsUnderLoad(fleet).run(nemesis);
+    }
+
+    /** The other faults seldom leave a depot in peace for long enough to have a queue. */
+    private void beginWithAStorm() {
+        Machine depot = fleet.at("depot-1");
+        List<Runnable> exits = fleet.machines().stream()
+                .filter(machine -> machine.settings().role() == Role.TRAIN)
+                .map(fleet.network()::isolate)
+                .toList();
+        for (int batch = 0; batch < 10; batch++) {
+            fleet.runFor(Duration.ofMillis(300));
+            fleet.clients().write(depot, 25);
+        }
+        fleet.runFor(Duration.ofSeconds(2));
+        fleet.network().share(List.of(depot), oneOf(2, 5), oneOf(20, 500));
+        exits.forEach(Runnable::run);
     }
 
     private void buildFleet() {

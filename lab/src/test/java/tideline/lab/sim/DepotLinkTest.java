@@ -44,6 +44,14 @@ class DepotLinkTest extends Script {
         finish();
     }
 
+    @RepeatedTest(1)
+    void aBacklogOfFewWritesButManyBytesIsScheduledToo() {
+        leave(new Tuning(100_000, 4_000, 4_000, 0, 8, 4, 45_000, 0), 10);
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+
+        assertTrue(mean(returnTogether()) < 25);
+    }
+
     /** Each one's share of the link would take over 45 s. */
     @RepeatedTest(1)
     void aCrowdedLinkCausesNoCompactingEvenIfItsRateIsHalved() {

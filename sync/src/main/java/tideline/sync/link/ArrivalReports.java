@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import tideline.sync.local.Context;
+import tideline.sync.receive.Inbound;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Peer;
 
@@ -28,8 +29,10 @@ final class ArrivalReports {
     }
 
     /** Counts only while there is a backlog, since a depot measures nothing else. */
-    void onBytes(int count, long missingWrites) {
-        if (missingWrites <= context.tuning().liveWrites() || !peer.canTake(Arrived.class)) {
+    void onBytes(int count, Inbound inbound) {
+        boolean hasBacklog = inbound.holdsTurn()
+                || inbound.missingWrites() > context.tuning().liveWrites();
+        if (!hasBacklog || !peer.canTake(Arrived.class)) {
             return;
         }
         arrivedHere += count;

@@ -229,7 +229,7 @@ final class Link implements Connection.Listener, Peer {
         answered = true;
         parts.sink().counters().bytesReceived += count;
         if (session != null && !closed && role() == Role.DEPOT) {
-            arrivals.onBytes(count, session.inbound().missingWrites());
+            arrivals.onBytes(count, session.inbound());
         }
     }
 

@@ -29,6 +29,9 @@ final class DeltaSender implements Transfer, Feed.Follower {
     /** Between a live stream's reads, so that small writes share a block and an fsync. */
     private static final long REST_MILLIS = 40;
 
+    /** With no more than so many messages left, a stream is sent whatever the queue. */
+    private static final long UNSCHEDULED_READS = 2;
+
     private record Note(long through, long writes, ClockMap ownWrites) {}
 
     private final Source source;
@@ -120,13 +123,18 @@ final class DeltaSender implements Transfer, Feed.Follower {
         }
         long end = followsFeed ? source.feed().end() : context.log().extent().end();
         boolean backlog = end - position > context.tuning().liveWrites();
-        if (!backlog) {
+        // A few writes can be many bytes, and the link is filled by bytes.
+        boolean isScheduled = backlog
+                || (end - position) * context.log().extent().bytesPerWrite()
+                        > UNSCHEDULED_READS * context.tuning().readBytes();
+        if (!isScheduled) {
             hasBeenLive = true;
             source.scheduler().finish(this);
         }
         if (position >= end) {
             reportProgress();
-        } else if (backlog ? source.scheduler().admits(this) : context.nowMillis() >= restUntilMillis) {
+        } else if ((backlog || context.nowMillis() >= restUntilMillis)
+                && (!isScheduled || source.scheduler().admits(this))) {
             if (backlog || !sendBeat()) {
                 read(end, backlog);
             }

@@ -1,14 +1,13 @@
 package tideline.sync.uplink;
 
+import tideline.sync.Status;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Queued;
 
 /** One {@link Sender}'s place in the schedule, and how fast its bytes have lately arrived. */
 final class Backlog {
     /** Once it is this old it ranks as if it were half its size, and as a third when it is twice as old. */
-    private static final double AGEING_MILLIS = Double.parseDouble(System.getProperty("tideline.ageing", "10000"));
-
-    private static final String RULE = System.getProperty("tideline.rule", "aged");
+    private static final double AGEING_MILLIS = 10_000;
 
     /** With this share of the best rate it counts as a whole transfer, since a crowded link holds it down that far. */
     private static final double WHOLE_FROM = 0.25;
@@ -40,19 +39,24 @@ final class Backlog {
         countedBytes = deliveredBytes();
     }
 
-    /** The lowest goes first. */
+    /**
+     * The lowest goes first.
+     *
+     * @param mostBytes any size above this counts as this
+     */
     double rank(long nowMillis, double mostBytes) {
-        double bytes = Math.min((double) sender.bytesLeft(), mostBytes);
-        return switch (RULE) {
-            case "shortest" -> bytes;
-            case "queue", "equal" -> (double) sinceMillis;
-            case "linear" -> bytes - mostBytes * (nowMillis - sinceMillis) / (4.5 * AGEING_MILLIS);
-            default -> bytes / (1 + (nowMillis - sinceMillis) / AGEING_MILLIS);
-        };
+        // A train that fetches for its neighbours makes them all current with the same bytes.
+        double bytesATrain = Math.min((double) sender.bytesLeft(), mostBytes)
+                / (1 + sender.peer().followers());
+        return bytesATrain / (1 + (nowMillis - sinceMillis) / AGEING_MILLIS);
+    }
+
+    boolean isUrgent() {
+        return sender.isUrgent();
     }
 
     boolean isRunning() {
-        return running || RULE.equals("equal");
+        return running;
     }
 
     void run(boolean runs) {
@@ -60,14 +64,15 @@ final class Backlog {
         ranWholePeriod &= runs;
     }
 
-    /** Ends a period of measurement. Returns whether it was running throughout. */
-    boolean measure(long periodMillis) {
+    /** Ends a period of measurement. */
+    void measure(long periodMillis) {
         long before = countedBytes;
         countedBytes = deliveredBytes();
         bytesPerSecond = (countedBytes - before) * 1000.0 / periodMillis;
-        boolean wasWhole = ranWholePeriod;
-        ranWholePeriod = false;
-        return wasWhole;
+    }
+
+    boolean ranWholePeriod() {
+        return ranWholePeriod;
     }
 
     void beginPeriod() {
@@ -94,8 +99,19 @@ final class Backlog {
         weight = Math.clamp(bytesPerSecond / Math.max(1, WHOLE_FROM * bestBytesPerSecond), least, 1);
     }
 
-    int place() {
-        return place;
+    /** How much of the link's time it will take before there is room for one behind it, in bytes. */
+    double bytesInTheWay() {
+        // Several run at once, and the first to finish makes room. By then the others are about half done.
+        return weight * sender.bytesLeft() * (running && !isUrgent() ? 0.5 : 1);
+    }
+
+    Status.Backlog describe() {
+        return new Status.Backlog(
+                sender.peer().name(),
+                sender.bytesLeft(),
+                (long) bytesPerSecond,
+                place == 0 ? null : place,
+                place == 0 ? null : startsInMillis / 1000);
     }
 
     long startsInMillis() {

@@ -14,15 +14,21 @@ import java.util.Deque;
  * now and then a <em>probe</em> runs too few for a second.
  */
 final class CapacityEstimator {
-    private static final double GAIN = Double.parseDouble(System.getProperty("tideline.gain", "1.4"));
+    /** How many transfers run, as a multiple of those that just fill the link. */
+    private static final double GAIN = 1.4;
+
     private static final double GROWING_GAIN = 2;
     private static final double PROBING_GAIN = 0.75;
+
+    /** With a total below this share of the capacity, the link has room. */
     private static final double ROOMY_SHARE = 0.8;
 
     /** A change of less than this factor is taken for noise. */
     private static final double NOISE = 1.15;
 
+    /** A period is half a second. */
     private static final int CAPACITY_PERIODS = 6;
+
     private static final int PERIODS_BETWEEN_PROBES = 60;
 
     /** Those that were stopped may go on draining for a second or two. */
@@ -84,29 +90,33 @@ final class CapacityEstimator {
 
     /** How many whole transfers should run. */
     int transfers() {
-        // A moment in which every peer stalls must not pass for a reason to let them all in.
-        double filling = Math.min(capacity() / uncrowdedRate, Math.max(1, GAIN * fullest.load()));
-        return Math.max(
-                1, (int) (isProbing() ? PROBING_GAIN * filling : Math.ceil((growing ? GROWING_GAIN : GAIN) * filling)));
+        double gain = growing ? GROWING_GAIN : GAIN;
+        return Math.max(1, (int) (isProbing() ? PROBING_GAIN * filling() : Math.ceil(gain * filling())));
     }
 
-    /**
-     * How fast one transfer would go if it had the link to itself. Where that is in doubt, it errs high.
-     *
-     * @param measured the rate that it gets
-     * @param atLeast what a typical one must be allowed, for a reason that is not known here
-     * @param allSent the rate of all that crosses the link, live streams included
-     */
-    double ownRate(double measured, double atLeast, double allSent) {
-        Sample last = recent.isEmpty() ? fullest : recent.getLast();
-        if (2 * measured < last.typical()) {
-            // A full link is shared equally, so it is its own that holds this one back.
-            return measured;
-        }
-        boolean isCrowded = last.load() >= NOISE && NOISE * last.typical() < uncrowdedRate;
-        boolean oneFillsIt = isCrowded && capacity() < 2 * uncrowdedRate;
-        double uncrowded = oneFillsIt || isProbing() ? Math.max(capacity(), allSent) : isCrowded ? uncrowdedRate : 0;
-        return Math.max(measured, Math.max(uncrowded, atLeast));
+    /** How many transfers just fill the link. */
+    double filling() {
+        // A moment in which every peer stalls must not pass for a reason to let them all in.
+        return Math.min(capacity() / uncrowdedRate, Math.max(1, GAIN * fullest.load()));
+    }
+
+    /** Whether transfers were slowing each other in the last period. */
+    boolean isCrowded() {
+        return last().load() >= NOISE && NOISE * last().typical() < uncrowdedRate;
+    }
+
+    /** A full link is shared equally, so one that is far below the others is held back by something of its own. */
+    boolean isSlowByItself(double bytesPerSecond) {
+        return 2 * bytesPerSecond < last().typical();
+    }
+
+    /** Whether one transfer might take the whole link if it were alone, for all that is known. */
+    boolean mayOneFillIt() {
+        return isProbing() || (isCrowded() && capacity() < 2 * uncrowdedRate);
+    }
+
+    private Sample last() {
+        return recent.isEmpty() ? fullest : recent.getLast();
     }
 
     private boolean isProbing() {
