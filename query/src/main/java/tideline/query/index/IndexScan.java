@@ -69,6 +69,8 @@ final class IndexScan implements Candidates {
         onIndex = new Selector.And(query.selector()
                 .conjuncts()
                 .filter(condition -> condition.paths().allMatch(isKnown))
+                // The id is in the row, which costs more to fetch than all the other conditions do to test.
+                .sorted(Comparator.comparing(condition -> condition.paths().anyMatch(FieldPath::isId)))
                 .toList());
         settlesAll = query.selector().paths().allMatch(isKnown);
     }

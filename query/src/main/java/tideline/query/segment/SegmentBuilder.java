@@ -20,6 +20,8 @@ public final class SegmentBuilder {
 
     private static final int MAX_ENTRIES = 1 << 20;
 
+    private static final int GATHERED_ENTRIES = 256;
+
     /** What sorting an entry takes, besides its key. */
     private static final int SORT_BYTES = 14;
 
@@ -109,16 +111,32 @@ public final class SegmentBuilder {
         KeyOrder order = new KeyOrder(places.buffer(), placeStarts, entryCount);
         var table = new BlockTableWriter(segment);
         ByteWriter note = new ByteWriter(1);
-        for (int rank = 0; rank < entryCount; rank++) {
-            int entry = order.rowAt(rank);
-            scratch.clear();
-            scratch.raw(places.buffer(), placeStarts[entry], placeStarts[entry + 1] - placeStarts[entry]);
-            IndexSegment.appendRowNumber(targets[entry] >>> Byte.SIZE, scratch);
-            note.clear();
-            if ((byte) targets[entry] != 0) {
-                note.oneByte(targets[entry]);
+        int[] starts = new int[GATHERED_ENTRIES];
+        int[] ends = new int[GATHERED_ENTRIES];
+        int[] gathered = new int[GATHERED_ENTRIES];
+        for (int first = 0; first < entryCount; first += GATHERED_ENTRIES) {
+            int count = Math.min(GATHERED_ENTRIES, entryCount - first);
+            // These loops miss the cache at every turn. Being short, they let the processor wait for many misses at
+            // once.
+            for (int i = 0; i < count; i++) {
+                int entry = order.rowAt(first + i);
+                starts[i] = placeStarts[entry];
+                ends[i] = placeStarts[entry + 1];
+                gathered[i] = targets[entry];
             }
-            table.add(scratch.buffer(), 0, scratch.size(), note);
+            scratch.clear();
+            for (int i = 0; i < count; i++) {
+                scratch.raw(places.buffer(), starts[i], ends[i] - starts[i]);
+                ends[i] = IndexSegment.appendRowNumber(gathered[i] >>> Byte.SIZE, scratch)
+                        .size();
+            }
+            for (int i = 0; i < count; i++) {
+                note.clear();
+                if ((byte) gathered[i] != 0) {
+                    note.oneByte(gathered[i]);
+                }
+                table.add(scratch.buffer(), i == 0 ? 0 : ends[i - 1], ends[i], note);
+            }
         }
         return table.finish();
     }
