@@ -47,6 +47,7 @@ final class QueryTrial {
         Train train = homecoming.trains().getFirst();
         site.awaitPrepared();
         build(indexes, train.replica(), report);
+        site.awaitIdle();
         if (interruptMegabytes > 0) {
             interrupt(train);
         }
