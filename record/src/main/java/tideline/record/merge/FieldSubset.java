@@ -2,6 +2,7 @@ package tideline.record.merge;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 
 /**
@@ -13,7 +14,19 @@ import tideline.clock.ByteWriter;
 public final class FieldSubset {
     public static final int MAX_PLACES = Byte.SIZE;
 
+    private static final int MAX_REMEMBERED_BYTES = 4 << 10;
+
+    /**
+     * What a version's list of names comes to.
+     *
+     * @param places of each name in turn, as far as the last that has any
+     */
+    record Layout(byte[] names, byte[] places, byte[] keptNames) {}
+
     private final byte[][] names;
+
+    /** Threads may race on it, since a layout never changes. */
+    private final @Nullable Layout[] recent = new Layout[64];
 
     public FieldSubset(List<String> fields) {
         if (fields.size() > MAX_PLACES) {
@@ -55,13 +68,11 @@ public final class FieldSubset {
     }
 
     /** The places of the field whose name is the {@link Slice} that lies here. */
-    int placesOf(byte[] bytes, int from, int to) {
+    private int placesOf(byte[] bytes, int from, int to) {
         int places = 0;
         for (int place = 0; place < names.length; place++) {
             byte[] name = names[place];
-            if (name.length == to - from
-                    && name[name.length - 1] == bytes[to - 1]
-                    && Arrays.equals(name, 0, name.length, bytes, from, to)) {
+            if (Arrays.equals(name, 0, name.length, bytes, from, to)) {
                 places |= 1 << place;
             }
         }
@@ -73,33 +84,55 @@ public final class FieldSubset {
         return bytes[from] == 0 ? (1 << names.length) - 1 : placesOf(bytes, from, to);
     }
 
+    /** Most versions have one of a few lists of names, so what each list comes to is remembered. */
+    Layout layoutOf(EntryScanner version) {
+        byte[] bytes = version.bytes;
+        int from = version.namesFrom;
+        int to = version.valuesFrom;
+        int slot = (31 * (to - from) + bytes[to - 1]) & (recent.length - 1);
+        if (recent[slot] instanceof Layout known
+                && Arrays.equals(known.names, 0, known.names.length, bytes, from, to)) {
+            return known;
+        }
+        ByteWriter places = new ByteWriter();
+        ByteWriter keptNames = new ByteWriter();
+        int throughLastKept = 0;
+        for (int name = from, end; name < to; name = end) {
+            end = Slice.endOf(bytes, name);
+            int own = placesOf(bytes, name, end);
+            places.oneByte(own);
+            if (own != 0) {
+                keptNames.raw(bytes, name, end - name);
+                throughLastKept = places.size();
+            }
+        }
+        places.truncate(throughLastKept);
+        var layout = new Layout(Arrays.copyOfRange(bytes, from, to), places.toBytes(), keptNames.toBytes());
+        if (to - from <= MAX_REMEMBERED_BYTES) {
+            recent[slot] = layout;
+        }
+        return layout;
+    }
+
     private void appendVersion(EntryScanner entry, ByteWriter out) {
         byte[] bytes = entry.bytes;
-        int[] kept = new int[4 * MAX_PLACES];
-        int count = 0;
-        int namesSize = 0;
-        int valuesSize = 0;
-        for (int name = entry.namesFrom, value = entry.valuesFrom; name < entry.valuesFrom; ) {
-            int nameEnd = Slice.endOf(bytes, name);
-            int valueEnd = Slice.endOf(bytes, value);
-            if (placesOf(bytes, name, nameEnd) != 0) {
-                kept[count++] = name;
-                kept[count++] = nameEnd - name;
-                kept[count++] = value;
-                kept[count++] = valueEnd - value;
-                namesSize += nameEnd - name;
-                valuesSize += valueEnd - value;
+        Layout layout = layoutOf(entry);
+        if (layout.keptNames.length == layout.names.length) {
+            out.raw(bytes, entry.from, entry.end - entry.from);
+        } else if (layout.keptNames.length > 0 || entry.kind == Version.LATEST_WHOLE) {
+            int valuesSize = 0;
+            for (int i = 0, value = entry.valuesFrom, end; i < layout.places.length; i++, value = end) {
+                end = Slice.endOf(bytes, value);
+                valuesSize += layout.places[i] == 0 ? 0 : end - value;
             }
-            name = nameEnd;
-            value = valueEnd;
-        }
-        if (count > 0 || entry.kind == Version.LATEST_WHOLE) {
-            Version.writeHead(entry.kind, entry.stamp, entry.clock, entry.tick, namesSize, valuesSize, out);
-            for (int i = 0; i < count; i += 4) {
-                out.raw(bytes, kept[i], kept[i + 1]);
-            }
-            for (int i = 2; i < count; i += 4) {
-                out.raw(bytes, kept[i], kept[i + 1]);
+            Version.writeHead(
+                    entry.kind, entry.stamp, entry.clock, entry.tick, layout.keptNames.length, valuesSize, out);
+            out.raw(layout.keptNames);
+            for (int i = 0, value = entry.valuesFrom, end; i < layout.places.length; i++, value = end) {
+                end = Slice.endOf(bytes, value);
+                if (layout.places[i] != 0) {
+                    out.raw(bytes, value, end - value);
+                }
             }
         }
     }

@@ -138,10 +138,10 @@ public final class SubsetState {
         version.valued = 0;
         version.blank = 0;
         byte[] bytes = entry.bytes;
-        for (int name = entry.namesFrom, value = entry.valuesFrom; name < entry.valuesFrom; ) {
-            int nameEnd = Slice.endOf(bytes, name);
+        int value = entry.valuesFrom;
+        for (byte named : fields.layoutOf(entry).places()) {
             Slice json = new Slice(bytes, value, Slice.endOf(bytes, value));
-            int places = fields.placesOf(bytes, name, nameEnd);
+            int places = Byte.toUnsignedInt(named);
             if (json.isNone()) {
                 version.blank |= places;
             } else {
@@ -151,7 +151,6 @@ public final class SubsetState {
                     version.values[place] = keeper.keep(place, bytes, json.contentFrom(), json.to());
                 }
             }
-            name = nameEnd;
             value = json.to();
         }
         // A latest put or delete hides older values in these fields too, whichever it names.

@@ -60,7 +60,7 @@ public final class Run {
 
     /** @param keep says whether a row stays, and appends whichever of its entries do */
     public Run sifted(KeyRange range, BiPredicate<Cursor, ByteWriter> keep) {
-        Rows rows = new Rows(0, 0);
+        Rows rows = new Rows(0, bytesIn(range) / 2);
         ByteWriter entries = new ByteWriter();
         for (Cursor row = cursor(range.from(), range.until()); row.next(); entries.clear()) {
             if (keep.test(row, entries)) {
