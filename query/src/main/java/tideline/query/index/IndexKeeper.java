@@ -20,6 +20,10 @@ final class IndexKeeper {
     /** The next query joins whatever less than this is waiting, in a few milliseconds. */
     private static final long WORTH_JOINING_BYTES = Thresholds.of(512 << 10, 512);
 
+    /** While queries keep coming it is less, so that they seldom find anything to join. */
+    private static final long WORTH_JOINING_IF_WANTED_BYTES = Thresholds.of(16 << 10, 256);
+
+    private static final long LATELY_NANOS = SECONDS.toNanos(2);
     private static final long CHECKPOINT_NANOS = SECONDS.toNanos(30);
 
     /** A restart goes through so many of the log's writes in about two seconds. */
@@ -61,7 +65,7 @@ final class IndexKeeper {
         this.log = log;
         this.host = host;
         pausedUntilNanos = host.nanoTime();
-        wantedNanos = pausedUntilNanos - CHECKPOINT_NANOS;
+        wantedNanos = pausedUntilNanos - LATELY_NANOS;
         saved = new Saved(pausedUntilNanos, log.extent().end());
     }
 
@@ -95,9 +99,13 @@ final class IndexKeeper {
         return host.nanoTime() - wantedNanos;
     }
 
+    boolean isLatelyWanted() {
+        return unwantedNanos() < LATELY_NANOS;
+    }
+
     /** Cheap enough to ask at each of the store's steps. */
     boolean hasWork() {
-        return index.changes().heapBytes() >= WORTH_JOINING_BYTES
+        return index.changes().heapBytes() >= worthJoiningBytes()
                 || log.extent().end() - saved.logEnd() >= CHECKPOINT_WRITES;
     }
 
@@ -109,7 +117,7 @@ final class IndexKeeper {
         return attempt(() -> {
             index.changes().sift();
             if (isCheckpointDue
-                    || index.changes().heapBytes() >= (isHurried ? space.batchBytes() : WORTH_JOINING_BYTES)) {
+                    || index.changes().heapBytes() >= (isHurried ? space.batchBytes() : worthJoiningBytes())) {
                 index.read(store::view).close();
             }
             if (isCheckpointDue) {
@@ -193,6 +201,10 @@ final class IndexKeeper {
             return true;
         });
         index.folder().close();
+    }
+
+    private long worthJoiningBytes() {
+        return isLatelyWanted() ? WORTH_JOINING_IF_WANTED_BYTES : WORTH_JOINING_BYTES;
     }
 
     /** A backlog is left to gather for longer. What the log cannot repeat is saved at once. */

@@ -33,9 +33,6 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
     /** Keeping the index of conflicts costs a read for each {@code keep} write, so one that nobody uses is dropped. */
     private static final long CONFLICTS_KEPT_NANOS = TimeUnit.DAYS.toNanos(1);
 
-    /** A build takes cores from a catch-up, and the catch-up's writes would undo much of it, so it needs this reason. */
-    private static final long LATELY_WANTED_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private static final int MAX_THREADS = 8;
 
     private final Path folder;
@@ -187,10 +184,11 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
         }
     }
 
+    /** A build would take cores from a catch-up, so during one it goes on only for a query that waits. */
     private boolean buildSliceOfOne(List<IndexKeeper> all) {
         Optional<IndexKeeper> next = all.stream()
                 .filter(keeper -> !keeper.index().state().isBuilt() && !keeper.isPaused())
-                .filter(keeper -> !store.isTakingBacklog() || keeper.unwantedNanos() < LATELY_WANTED_NANOS)
+                .filter(keeper -> !store.isTakingBacklog() || keeper.isLatelyWanted())
                 .min(Comparator.comparingLong(IndexKeeper::unwantedNanos));
         next.ifPresent(keeper -> keeper.buildSlice(builder));
         return next.isPresent();

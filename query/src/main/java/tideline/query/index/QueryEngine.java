@@ -116,6 +116,7 @@ public final class QueryEngine implements AutoCloseable {
             ViewSource views,
             Output<T, E> output)
             throws E {
+        keeper.noteWanted();
         if (!keeper.index().state().isBuilt()) {
             return false;
         }
