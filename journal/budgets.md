@@ -45,4 +45,20 @@ The last of these then showed a fourth fault. Their work went on after they had 
 only reading shows that a client has gone. Such requests are now dropped once the one before them has taken two seconds. And a fifth: 3,500 queries sent in chunks of one byte kept
 every place for reads long after their clients had left, since each chunk was handed to another thread. The decoder now joins them.
 
-RUNS
+The sixth was that Netty accepts 16 connections each time that its thread comes round, so a newcomer behind 4,000 busy clients waited over 20 s to be accepted. It now accepts 256.
+
+## Runs
+
+Each is `tideline rig flood --rounds 1`, which is 152 floods, on six cores that the replica shared with the flood's own clients and with other tests. Both seeds failed at
+first, as told above, and were run again after each mend. No run ran out of memory, or gave a 500.
+
+| commit | heap | seed | the slowest PUT | beside |
+|---|---|---|---|---|
+| `db5d588` | 448 MB | 553795583229 | 19.4 s | 3,215 patches of 4,117 fields each, which it queued behind |
+| `27edb62` | 2 GB | 767985953302 | 8.1 s | 4,000 clients that pipeline queries and read nothing |
+
+So a PUT succeeds, but under the worst floods it is late, and the first figure is close to the 20 s that the test allows. Each input has had only two draws at full size,
+and most new seeds may be expected to try something that these did not.
+
+Three of the reported faults were also repeated by hand, with the default heap. Beside 64 sorts by 8 fields over 8 MB records, the slowest PUT took 70 ms. After three
+queries of 256 conditions on a 780 KB array had been abandoned, a scan took 30 ms. A stale `If-Match` on 3.2 million fields got 413 in 7.9 s, and the slowest PUT beside it took 30 ms.
