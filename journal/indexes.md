@@ -1,5 +1,7 @@
 # Queries and indexes
 
+*The index that this describes, which followed the log, has been [replaced](index-merge-state.md). The decisions about order and sorting still stand.*
+
 **The problem.** "Open defects of severity 4 or more on line 12, newest first" took a 10 s scan by the client at 1.5 million defects, and the railway has 25 million.
 An index has to answer that exactly, at one instant, without slowing a catch-up, which applies millions of writes a second precisely because it never reads.
 

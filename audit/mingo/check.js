@@ -46,8 +46,14 @@ function condition(path) {
   return { [operator]: operator.endsWith("in") ? some(3, () => operand(operator)) : operand(operator) };
 }
 
+function idCondition() {
+  const id = () => (below(10) ? String(990 + below(420)) : scalar() ?? 1);
+  return pick([id(), { $in: some(9, id) }, { $ne: id() }, { $gt: id() }, { $lte: id() }, { $gte: id(), $lt: id() }]);
+}
+
 function selector(depth) {
   const members = some(3, () => pick(PATHS)).map((path) => [path, condition(path)]);
+  if (below(5) === 0) members.push(["_id", idCondition()]);
   if (depth < 2 && below(4) === 0) {
     members.push([pick(["$and", "$or"]), [selector(depth + 1), ...some(2, () => selector(depth + 1))]]);
   }
@@ -94,10 +100,10 @@ try {
     has: { a: "a" in record, b: "b" in record, c: "c" in record, site: { x: record.site?.x !== undefined } },
   }));
   for (let i = 0; i < queries; i++) {
-    const sort = [...new Set(some(2, () => pick(SORTABLE)))].map((path) => [path, pick(["asc", "desc"])]);
+    const sort = [...new Set(some(2, () => pick([...SORTABLE, "_id"])))].map((path) => [path, pick(["asc", "desc"])]);
     const query = { selector: selector(0), sort: sort.map(([path, way]) => ({ [path]: way })), limit: pick([40, 1000]) };
     const steps = sort.flatMap(([path, way]) => [`has.${path}`, path].map((key) => [key, way === "asc" ? 1 : -1]));
-    const order = Object.fromEntries([...steps, ["_id", 1]]);
+    const order = Object.fromEntries(sort.some(([path]) => path === "_id") ? steps : [...steps, ["_id", 1]]);
     const expected = new Query(query.selector).find(marked).sort(order).all().map((record) => record._id);
     for (const collection of ["plain", "indexed"]) {
       const found = await allPages({ collection, ...query });

@@ -30,6 +30,10 @@ public enum Limit {
             "A bookmark holds sort values of up to %s bytes. This one only names its record, which has since"
                     + " changed. Start again from the first page."),
 
+    INDEXES(16, 400, "A fleet may have %s indexes. Drop one first."),
+    INDEX_FIELDS(8, 400, "An index may have %s fields. Give fewer."),
+    INDEX_DEFINITION_BYTES(16 << 10, 413, "An index's definition may have %s bytes. Use shorter names."),
+
     READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
     WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
     LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),

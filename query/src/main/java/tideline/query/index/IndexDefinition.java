@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tideline.budget.Limit;
 import tideline.clock.ByteWriter;
 import tideline.query.BadQueryException;
 import tideline.query.Collation;
@@ -20,7 +21,6 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
-import tideline.record.merge.FieldSubset;
 import tideline.record.merge.RecordState;
 import tideline.store.RecordCursor;
 import tideline.store.View;
@@ -31,11 +31,8 @@ import tideline.store.View;
  */
 public record IndexDefinition(String collection, String name, List<FieldPath> fields) {
     public static final String COLLECTION = "tideline-indexes";
-    public static final int MAX_COUNT = 16;
 
     private static final String FIELDS = "fields";
-    private static final int MAX_FIELDS = FieldSubset.MAX_PLACES;
-    private static final int MAX_JSON_BYTES = 16 << 10;
 
     public static Key keyOf(String collection, String name) {
         if (!Key.isCollection(collection) || !Key.isCollection(name)) {
@@ -56,15 +53,15 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
         list.require(list.name().equals(FIELDS), "leave this out. A definition has only 'fields'.");
         paths(list);
         String text = list.elements().stream().map(InputNode::quoted).collect(joining(",", "[", "]"));
-        list.require(text.getBytes(UTF_8).length <= MAX_JSON_BYTES, "use shorter names.");
+        Limit.INDEX_DEFINITION_BYTES.require(text.getBytes(UTF_8).length);
         return new Edit(Op.PUT, Merge.LATEST, key, List.of(Field.of(FIELDS, text)), List.of());
     }
 
-    /** The first {@link #MAX_COUNT} by name. Admins who are cut off from each other can define more between them. */
+    /** The first {@link Limit#INDEXES} by name. Admins who are cut off from each other can define more between them. */
     static List<IndexDefinition> readAll(View view) {
         List<IndexDefinition> found = new ArrayList<>();
         try (RecordCursor records = view.scan(COLLECTION, "", "")) {
-            while (found.size() < MAX_COUNT && records.next()) {
+            while (found.size() < Limit.INDEXES.max() && records.next()) {
                 if (records.stored() instanceof RecordState small
                         && small.visible(records.key()) instanceof Merged record
                         && from(record) instanceof IndexDefinition definition) {
@@ -82,7 +79,7 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
         if (names.length != 2 || field == null || !field.name().equals(FIELDS)) {
             return null;
         }
-        if (!(field.json() instanceof byte[] json) || json.length > MAX_JSON_BYTES) {
+        if (!(field.json() instanceof byte[] json) || json.length > Limit.INDEX_DEFINITION_BYTES.max()) {
             return null;
         }
         try {
@@ -117,7 +114,8 @@ public record IndexDefinition(String collection, String name, List<FieldPath> fi
 
     private static List<FieldPath> paths(InputNode list) {
         List<FieldPath> paths = Query.paths(list);
-        list.require(!paths.isEmpty() && paths.size() <= MAX_FIELDS, "give 1 to 8 fields.");
+        list.require(!paths.isEmpty(), "give at least one field.");
+        list.requireWithin(Limit.INDEX_FIELDS, paths.size());
         list.require(Set.copyOf(paths).size() == paths.size(), "give each field once.");
         return paths;
     }

@@ -3,6 +3,7 @@ package tideline.server.api;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import tideline.budget.Limit;
 import tideline.query.FieldPath;
 import tideline.query.index.IndexDefinition;
 import tideline.query.index.IndexStatus;
@@ -11,22 +12,18 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.server.http.Problem;
 import tideline.server.http.Response;
 
 /** The calls that define, drop and list indexes. A definition is a record, so the first two are writes. */
 record IndexDefinitions(QueryEngine engine, Writes writes) {
-    private static final int MAX_BYTES = 16 << 10;
-
     Response put(Call call) throws IOException {
         Key key = key(call);
-        Edit edit = IndexDefinition.toEdit(key, call.request().body(MAX_BYTES, "A definition may be 16 KiB at most."));
+        Limit limit = Limit.INDEX_DEFINITION_BYTES;
+        Edit edit = IndexDefinition.toEdit(key, call.request().body(limit.max(), limit.explanation()));
         long others = engine.refreshIndexes().stream()
                 .filter(index -> !index.definition().key().equals(key))
                 .count();
-        if (others >= IndexDefinition.MAX_COUNT) {
-            throw Problem.badRequest("A fleet may have " + IndexDefinition.MAX_COUNT + " indexes. Delete one first.");
-        }
+        Limit.INDEXES.require(others + 1);
         return save(edit, call);
     }
 
