@@ -8,7 +8,7 @@ import { fileURLToPath } from "node:url";
 import { Tideline } from "tideline-client";
 
 const LAUNCHER = fileURLToPath(new URL("../../bin/tideline", import.meta.url));
-const TOKEN = "write-0123456789abcdef";
+const TOKEN = "admin-0123456789abcdef";
 
 /** A real replica that asks for a token, and keeps its ports through restarts. */
 export class Replica {
@@ -18,7 +18,7 @@ export class Replica {
   listen = "127.0.0.1:0";
 
   constructor(readonly name: string) {
-    writeFileSync(join(this.#folder, "tokens"), `write ${TOKEN}`);
+    writeFileSync(join(this.#folder, "tokens"), `admin ${TOKEN}`);
   }
 
   get client() {

@@ -2,10 +2,12 @@ package tideline.lab.bench;
 
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tideline.lab.bench.QueryTrial.Plan;
 import tideline.lab.workload.RecordShape;
 
 @Command(
@@ -26,6 +28,14 @@ final class QueriesBench extends Benchmark {
 
     @Option(names = "--snapshot", description = "The backlog has left the depot's log.")
     private boolean snapshot;
+
+    @Option(
+            names = "--during",
+            description = "One more trial, with one index, in which queries come while it catches up.")
+    private boolean during;
+
+    @Option(names = "--interrupt", description = "One more, in which the train is killed once so many MB have crossed.")
+    private long interruptMegabytes;
 
     @Mixin
     private final QueryTrial trial = new QueryTrial();
@@ -49,14 +59,26 @@ final class QueriesBench extends Benchmark {
             }
             past.settle();
         }
-        for (int indexes : indexCounts) {
+        for (Plan plan : plans()) {
             try (Site fresh = site.another()) {
                 fresh.expected().load(site.expected().sample());
                 for (String name : List.of(Past.DEPOT, Train.nameOf(0))) {
                     PreparedFolder.copy(site.folderOf(name), fresh.folderOf(name), name);
                 }
-                trial.run(indexes, fresh, report.appendSection("trials"));
+                trial.run(plan, fresh, report.appendSection("trials"));
             }
         }
+    }
+
+    private List<Plan> plans() {
+        List<Plan> plans = new ArrayList<>();
+        indexCounts.forEach(indexes -> plans.add(new Plan(indexes, false, 0)));
+        if (during) {
+            plans.add(new Plan(1, true, 0));
+        }
+        if (interruptMegabytes > 0) {
+            plans.add(new Plan(1, false, interruptMegabytes));
+        }
+        return plans;
     }
 }

@@ -17,17 +17,18 @@ import tideline.lab.workload.Workload;
 
 /** One return of a train that has some indexes, and what its crew then waits for. */
 final class QueryTrial {
+    /** @param interruptMegabytes the train is killed and started again once so much has crossed its link; 0 for never */
+    record Plan(int indexes, boolean queriesMeanwhile, long interruptMegabytes) {
+        boolean isPlain() {
+            return !queriesMeanwhile && interruptMegabytes == 0;
+        }
+    }
+
     private static final int QUERIES_PER_SECOND = 20;
     private static final int WARM_UP_SECONDS = 10;
 
     @Option(names = "--others", split = ";", description = "The fields of the second and third indexes, in JSON.")
     private List<String> others = List.of("[\"crew\",\"logged_at\"]", "[\"asset\"]");
-
-    @Option(names = "--during", description = "Queries a second while it catches up.")
-    private int queriesDuring;
-
-    @Option(names = "--interrupt", description = "Kills the train and starts it again once so many MB have crossed.")
-    private long interruptMegabytes;
 
     @Option(
             names = "--seconds",
@@ -40,7 +41,8 @@ final class QueryTrial {
     @Mixin
     private final LinkOptions link = new LinkOptions();
 
-    void run(int indexes, Site site, Report report) throws IOException, InterruptedException {
+    void run(Plan plan, Site site, Report report) throws IOException, InterruptedException {
+        int indexes = plan.indexes();
         report.put("indexes", indexes);
         ReplicaProcess depot = site.depot(Past.DEPOT);
         Homecoming homecoming = new Homecoming(site, depot, 1, link.shape());
@@ -48,22 +50,23 @@ final class QueryTrial {
         site.awaitPrepared();
         build(indexes, train.replica(), report);
         site.awaitIdle();
-        if (interruptMegabytes > 0) {
-            interrupt(train);
+        if (plan.interruptMegabytes() > 0) {
+            interrupt(train, plan.interruptMegabytes());
+            report.put("interrupted", true);
         }
         homecoming.run(new Report(), () -> {
             if (indexes > 0) {
-                awaitFirstAnswer(homecoming, train.api(), report);
+                awaitFirstAnswer(homecoming, train.api(), plan.queriesMeanwhile() ? QUERIES_PER_SECOND : 0, report);
             }
         });
         Arrival arrival = homecoming.firstArrival();
         report.put("came", Arrival.wayOf(arrival.received())).put("link_mb", arrival.linkBytes() / 1e6);
         report.put("current_seconds", arrival.seconds()).put("train_cpu_seconds", arrival.cpuSeconds());
         try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {
-            if (seconds > 0) {
+            if (seconds > 0 && plan.isPlain()) {
                 steadyState(indexes, train.replica(), report);
             }
-            if (recovery && indexes > 0) {
+            if (recovery && indexes > 0 && plan.isPlain()) {
                 recover(train.replica(), report);
             }
         }
@@ -94,9 +97,9 @@ final class QueryTrial {
         }
     }
 
-    private void interrupt(Train train) throws IOException, InterruptedException {
+    private static void interrupt(Train train, long megabytes) throws IOException, InterruptedException {
         train.link().heal();
-        while (train.linkBytes() < interruptMegabytes * 1_000_000) {
+        while (train.linkBytes() < megabytes * 1_000_000) {
             Thread.sleep(10);
         }
         train.replica().kill();
@@ -105,7 +108,7 @@ final class QueryTrial {
     }
 
     /** Asks the moment that the train says that it is current, while all the writes go on. */
-    private void awaitFirstAnswer(Homecoming homecoming, Api train, Report report)
+    private static void awaitFirstAnswer(Homecoming homecoming, Api train, int queriesDuring, Report report)
             throws IOException, InterruptedException {
         Stopwatch sinceRestored = new Stopwatch();
         var queries = new DefectQueries(train);

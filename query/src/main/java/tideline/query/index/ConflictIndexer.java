@@ -25,6 +25,7 @@ import tideline.store.run.Keys;
  */
 final class ConflictIndexer implements Indexer {
     private static final int MAX_COLLECTIONS_TRACKED = 1_000;
+    private static final KeyRange EVERY_KEY = new KeyRange(Keys.first(), null);
 
     private final Map<String, Long> newestKeepStamps = new HashMap<>();
 
@@ -38,7 +39,7 @@ final class ConflictIndexer implements Indexer {
 
     @Override
     public KeyRange keys() {
-        return new KeyRange(Keys.first(), null);
+        return EVERY_KEY;
     }
 
     @Override
