@@ -85,6 +85,25 @@ class DiskFaultTest extends Script {
         assertEquals(1, snapshotsInstalled());
     }
 
+    /** A disk that is nearly full puts the salvage off until the link is up, and the peer's copy then comes second. */
+    @RepeatedTest(1)
+    void aSalvagedWriteThatThePeerHasAlreadyIsNotUnsent() {
+        for (int roomBytes = 100; roomBytes < 1_000; roomBytes += 50) {
+            startAfresh();
+            addFleet();
+            save(train, 20);
+            for (int write = 0; write < 10; write++) {
+                save(depot, 1);
+            }
+            runUntilCaughtUp(depot);
+            train.damageLog();
+            train.leaveRoomFor(roomBytes);
+            train.start();
+            fleet.runFor(ofSeconds(2));
+            fleet.converge();
+        }
+    }
+
     private void damageWhatTheTrainLacks(int bytes) {
         Machine witness = fleet.addTrain("train-2", "depot-1");
         fleet.network().isolate(train);
