@@ -53,13 +53,15 @@ final class BlobCompactor implements AutoCloseable {
     }
 
     private final Tiers tiers;
+    private final Compactions compactions;
     private final StoreHost host;
     private final Lock rewriting;
     private final BackgroundTask task;
     private byte[] lastKey = Keys.first();
     private long restUntilNanos;
 
-    BlobCompactor(Tiers tiers, StoreHost host) {
+    BlobCompactor(Tiers tiers, Compactions compactions, StoreHost host) {
+        this.compactions = compactions;
         this.host = host;
         this.rewriting = host.newLock();
         this.restUntilNanos = host.nanoTime();
@@ -81,13 +83,11 @@ final class BlobCompactor implements AutoCloseable {
     /**
      * Rewrites a large record without the removals that some writes made, if they are a fair share of it. Never during
      * a round, which could otherwise put back a value that it had read before the removal came.
-     *
-     * @return how many bytes of blobs it did away with
      */
-    long reclaim(byte[] key, Horizon removers, Lineage lineage) {
+    void reclaim(byte[] key, Horizon removers, Lineage lineage) {
         rewriting.lock();
         try {
-            return rewriteWithout(removers, key, lineage);
+            rewriteWithout(removers, key, lineage);
         } finally {
             rewriting.unlock();
         }
@@ -102,7 +102,7 @@ final class BlobCompactor implements AutoCloseable {
         }
     }
 
-    private long rewriteWithout(Horizon removers, byte[] key, Lineage lineage) {
+    private void rewriteWithout(Horizon removers, byte[] key, Lineage lineage) {
         long installsBefore = tiers.installs();
         Contents.Disk before = tiers.retain().disk();
         try (Staging staging = tiers.stage()) {
@@ -112,7 +112,7 @@ final class BlobCompactor implements AutoCloseable {
             if (removalBytes == 0
                     || (RECLAIMED_SHARE * removalBytes < record.sizeBytes()
                             && record.visible(Keys.parse(key, 0, key.length)) != null)) {
-                return 0;
+                return;
             }
             List<StoredRow> result = new ArrayList<>();
             staging.write(out -> result.add(out.store(key, record.reclaim(removers))));
@@ -124,10 +124,9 @@ final class BlobCompactor implements AutoCloseable {
                 }
                 swapReclaimed(key, read, result.getFirst(), now.row(key), wasRead, out);
             });
-            return read.blobBytes() - result.getFirst().blobBytes();
+            compactions.noteDeletedBlobs(read.blobBytes());
         } catch (RowBuffers.TooLargeException | ChangedMeanwhile _) {
             // It keeps its removals until the next sweep.
-            return 0;
         } finally {
             before.rows().release();
         }
@@ -148,6 +147,9 @@ final class BlobCompactor implements AutoCloseable {
                 return;
             }
             tiers.replaceRows(staging, (now, out) -> rewrites.forEach(rewrite -> swap(rewrite, before, now, out)));
+            compactions.noteDeletedBlobs(rewrites.stream()
+                    .mapToLong(rewrite -> before.row(rewrite.key()).blobBytes())
+                    .sum());
             task.request();
         } catch (RowBuffers.TooLargeException _) {
             // The next round starts after that record.

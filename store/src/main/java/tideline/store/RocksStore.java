@@ -48,6 +48,7 @@ public final class RocksStore implements Store {
     private final BackgroundTask flusher;
     private final BlobCompactor blobs;
     private final Sweeper sweeper;
+    private final Compactions compactions;
     private final Path preparedFolder;
     private volatile @Nullable Preparation preparation;
 
@@ -67,8 +68,9 @@ public final class RocksStore implements Store {
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.tiers =
                 new Tiers(Workers.await(workers.supply(() -> Database.open(folder, host))), lineage, workers, host);
-        this.blobs = new BlobCompactor(tiers, host);
-        this.sweeper = new Sweeper(tiers, lineage, blobs, host);
+        this.compactions = new Compactions(tiers, host);
+        this.blobs = new BlobCompactor(tiers, compactions, host);
+        this.sweeper = new Sweeper(tiers, lineage, blobs, compactions, host);
         this.flusher = new BackgroundTask(host, "store-flush", this::flush);
     }
 
@@ -242,6 +244,7 @@ public final class RocksStore implements Store {
     /** Blocks until the removals that have been {@linkplain #reclaim reclaimed} are gone. */
     public void sweep() {
         sweeper.sweep();
+        compactions.runPlanned();
     }
 
     /** Keeps snapshots prepared from now on, in the background. Call it once, before anything is applied. */
@@ -275,6 +278,7 @@ public final class RocksStore implements Store {
         flusher.close();
         sweeper.close();
         blobs.close();
+        compactions.close();
         tiers.close();
         workers.close();
     }

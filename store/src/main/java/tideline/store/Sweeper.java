@@ -1,9 +1,7 @@
 package tideline.store;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ByteWriter;
 import tideline.clock.ClockMap;
@@ -12,9 +10,9 @@ import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.record.Thresholds;
 import tideline.record.merge.Entries;
+import tideline.store.Compactions.Stretch;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.Edition;
-import tideline.store.rocks.PlannedCompaction;
 import tideline.store.rocks.RowBuffers;
 import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.Staging;
@@ -33,17 +31,16 @@ final class Sweeper implements AutoCloseable {
     /** Flushes wait while a range is rewritten, which takes about as long as a flush does. */
     private static final long RANGE_BYTES = Thresholds.of(16 << 20, 4_000);
 
-    /** More wait only behind a reader that never ends, or on a full disk, and are left to RocksDB. */
-    private static final int MOST_PLANNED = 1_000;
-
     private final Tiers tiers;
     private final Lineage lineage;
     private final BlobCompactor blobs;
+    private final Compactions compactions;
     private final BackgroundTask task;
-    private final Queue<PlannedCompaction> planned = new ArrayDeque<>();
+
     private volatile boolean closed;
 
-    Sweeper(Tiers tiers, Lineage lineage, BlobCompactor blobs, StoreHost host) {
+    Sweeper(Tiers tiers, Lineage lineage, BlobCompactor blobs, Compactions compactions, StoreHost host) {
+        this.compactions = compactions;
         this.tiers = tiers;
         this.lineage = lineage;
         this.blobs = blobs;
@@ -66,30 +63,29 @@ final class Sweeper implements AutoCloseable {
         if (!due.isSwept() && sweepAll(due.map())) {
             tiers.relabel(now -> now.sweptUpTo(due.map()));
         }
-        compactPlanned();
     }
 
     /** False if the store was closed meanwhile. */
     private boolean sweepAll(ClockMap map) {
         Horizon reclaimed = new Horizon(new Coverage(lineage, map));
-        SweptStretch stretch = null;
+        Stretch stretch = null;
         for (KeyRange range : tiers.readDisk(disk -> KeyRange.between(disk.cuts(RANGE_BYTES)))) {
             if (closed) {
                 return false;
             }
             try {
                 if (tiers.readDisk(disk -> needsSweeping(range, disk, reclaimed))) {
-                    stretch = stretch == null ? new SweptStretch(range.from()) : stretch;
+                    stretch = stretch == null ? new Stretch(range.from()) : stretch;
                     sweepRange(range, reclaimed, stretch);
                 } else {
-                    planCompaction(stretch, range.from());
+                    endStretch(stretch, range.from());
                     stretch = null;
                 }
             } catch (RowBuffers.TooLargeException _) {
                 // This range keeps its removals until the next sweep, and those after it are swept all the same.
             }
         }
-        planCompaction(stretch, null);
+        endStretch(stretch, null);
         return !closed;
     }
 
@@ -105,7 +101,7 @@ final class Sweeper implements AutoCloseable {
         }
     }
 
-    private void sweepRange(KeyRange range, Horizon reclaimed, SweptStretch stretch) {
+    private void sweepRange(KeyRange range, Horizon reclaimed, Stretch stretch) {
         List<byte[]> large = new ArrayList<>();
         try (Staging staging = tiers.stage()) {
             tiers.replaceRows(staging, (disk, out) -> {
@@ -121,16 +117,10 @@ final class Sweeper implements AutoCloseable {
                 }
             });
         }
-        large.stream().takeWhile(_ -> !closed).forEach(key -> sweepLarge(key, reclaimed, stretch));
+        large.stream().takeWhile(_ -> !closed).forEach(key -> blobs.reclaim(key, reclaimed, lineage));
     }
 
-    private void sweepLarge(byte[] key, Horizon reclaimed, SweptStretch stretch) {
-        long blobBytes = tiers.readDisk(disk -> disk.row(key).blobBytes());
-        stretch.noteBlobs(blobBytes, blobs.reclaim(key, reclaimed, lineage));
-    }
-
-    private static void sweepRow(
-            DiskCursor row, Horizon reclaimed, ByteWriter left, RowWriter out, SweptStretch stretch) {
+    private static void sweepRow(DiskCursor row, Horizon reclaimed, ByteWriter left, RowWriter out, Stretch stretch) {
 
         if (hasReclaimed(row, reclaimed)) {
             left.clear();
@@ -143,18 +133,9 @@ final class Sweeper implements AutoCloseable {
         }
     }
 
-    private void planCompaction(@Nullable SweptStretch stretch, byte @Nullable [] until) {
-        if (stretch != null && planned.size() < MOST_PLANNED) {
-            stretch.worthCompacting(until).forEach(range -> planned.add(tiers.planCompaction(range)));
-        }
-    }
-
-    private void compactPlanned() {
-        while (!closed && !planned.isEmpty() && planned.element().tryRun()) {
-            planned.remove();
-        }
-        if (!planned.isEmpty()) {
-            task.requestAfterPause();
+    private void endStretch(@Nullable Stretch stretch, byte @Nullable [] until) {
+        if (stretch != null) {
+            compactions.noteSwept(stretch, until);
         }
     }
 

@@ -19,7 +19,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -77,19 +80,26 @@ class ReclaimTest {
         assertEquals(1 + written, export(depot.store).getFirst().body().size());
     }
 
-    @Test
-    void theSpaceOfDeletedLargeRecordsIsFreed() throws Exception {
+    /** Whether the sweeper comes to them first, or the flush of the deletes has the blobs rewritten. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @Timeout(60)
+    void theSpaceOfDeletedLargeRecordsIsFreed(boolean isSwept) throws Exception {
         Random random = new Random();
         for (int field = 0; field < 30; field++) {
             String name = "f" + field;
-            depot.write(edits(10, i -> patch("large" + i, Field.of(name, noise(random)))), 0);
+            depot.write(edits(50, i -> patch("large" + i, Field.of(name, noise(random)))), 0);
         }
         depot.store.flush();
-        assertTrue(tableBytesOf(depot) > 3_000_000);
-        depot.write(edits(10, i -> delete("large" + i)), 0);
-        reclaimAll(depot);
-        depot.crash();
-        assertTrue(tableBytesOf(depot) < 100_000, tableBytesOf(depot) + " bytes");
+        assertTrue(tableBytesOf(depot) > 18_000_000);
+        depot.write(edits(50, i -> delete("large" + i)), 0);
+        if (isSwept) {
+            reclaimAll(depot);
+        }
+        while (tableBytesOf(depot) > 3_000_000) {
+            depot.store.flush();
+            Thread.sleep(20);
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 import tideline.store.run.KeyRange;
+import tideline.store.run.Keys;
 
 /** The database between two ingests, shared by every thread that retains it. Its maker holds the first share. */
 public final class Edition {
@@ -75,6 +76,11 @@ public final class Edition {
     /** Roughly, of the files as they are now. */
     public long bytesIn(KeyRange range) {
         return Cuts.bytesIn(range, db) + Cuts.bytesIn(BlobRef.chunksOf(range), db);
+    }
+
+    /** Roughly, as {@link #bytesIn}. */
+    public long blobBytes() {
+        return Cuts.bytesIn(BlobRef.chunksOf(new KeyRange(Keys.first(), null)), db);
     }
 
     /** Must be closed before the share is released. */
