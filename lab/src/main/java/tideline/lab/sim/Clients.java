@@ -36,6 +36,8 @@ final class Clients {
     private int editsToADelete = 10;
     private int records = 12;
     private int longestValue = 20;
+    private int editsToANewRecord = Integer.MAX_VALUE;
+    private int editsMade;
     private int definitions;
     private long values;
     private WriteSet saved = WriteSet.EMPTY;
@@ -56,6 +58,11 @@ final class Clients {
         fieldNames = IntStream.range(0, fields)
                 .mapToObj(i -> Character.toString('a' + i))
                 .toList();
+    }
+
+    /** From now on records come and go, as in a queue, so that no later write covers up what went wrong with one. */
+    void moveOn(int editsToANewRecord) {
+        this.editsToANewRecord = editsToANewRecord;
     }
 
     /** From now on edits have some values that repeat, and now and then one defines or drops an index. */
@@ -156,7 +163,8 @@ final class Clients {
             return new RandomQueries(random).anyDefinition();
         }
         // A draw within a draw, so that the first records are hot.
-        Key key = new Key("defects", "D" + random.nextInt(1 + random.nextInt(records)));
+        Key key = new Key(
+                "defects", "D" + (editsMade++ / editsToANewRecord + random.nextInt(1 + random.nextInt(records))));
         Op op = random.nextInt(editsToADelete) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
         Merge merge = random.nextInt(4) == 0 ? Merge.LATEST : Merge.KEEP;
         List<Field> fields = Stream.concat(

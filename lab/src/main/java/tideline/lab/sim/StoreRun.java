@@ -141,8 +141,11 @@ final class StoreRun {
                 oneOf(0, 45_000),
                 readBytes == 500 ? oneOf(0, 2_000) : 0));
         fleet.prepareSnapshots(emphasis == Emphasis.PREPARED_SNAPSHOTS || random.nextBoolean());
-        fleet.clients().use(oneOf(4, 12, 30), emphasis == Emphasis.JOINS ? 300 : oneOf(10, 100, 300));
+        fleet.clients().use(oneOf(4, 8, 20), emphasis == Emphasis.JOINS ? 300 : oneOf(10, 100, 300));
         fleet.clients().shapeEdits(oneOf(3, 8), oneOf(3, 10));
+        if (random.nextInt(3) > 0) {
+            fleet.clients().moveOn(oneOf(5, 15));
+        }
         if (random.nextBoolean()) {
             fleet.clients().useIndexes();
         }
