@@ -42,6 +42,7 @@ final class Fleet {
     private long reclaimAfterMillis = Settings.NEVER;
     private boolean preparesSnapshots;
     private @Nullable Path storesFolder;
+    private Emphasis emphasis = Emphasis.NONE;
     private int stores;
     private int[] batchLimitsBytes = {200, 1 << 20};
     private boolean narrating;
@@ -91,8 +92,13 @@ final class Fleet {
     }
 
     /** Blank disks get the shipped store from now on, each in a folder below this one. */
-    void keepStoresIn(Path folder) {
+    void keepStoresIn(Path folder, Emphasis emphasis) {
         storesFolder = folder;
+        this.emphasis = emphasis;
+    }
+
+    Emphasis emphasis() {
+        return emphasis;
     }
 
     StoreImage newStore() {

@@ -36,6 +36,9 @@ import tideline.sync.Role;
 final class ShippedStore implements AuditedStore {
     private static final int LONGEST_GAP_MILLIS = 20_000;
 
+    private static final String SWEEPING = "store-sweep";
+    private static final List<String> TASKS = List.of(SWEEPING, "store-blobs", "store-compact", "indexes", "");
+
     private final Path folder;
     private final Fleet fleet;
     private final Machine machine;
@@ -60,12 +63,14 @@ final class ShippedStore implements AuditedStore {
         this.loop = loop;
         this.lineage = lineage;
         random = new SplittableRandom(fleet.random().nextLong());
-        background =
-                new VirtualBackground(loop, random, machine.settings().role() == Role.TRAIN && random.nextInt(3) > 0);
-        host = new VirtualStoreHost(loop, machine.disk(), random, background);
+        boolean isTrain = machine.settings().role() == Role.TRAIN;
+        boolean pilesUpBands = fleet.emphasis() == Emphasis.PREPARED_SNAPSHOTS;
+        String anyTask = TASKS.get(fleet.emphasis() == Emphasis.JOINS ? 0 : random.nextInt(TASKS.size()));
+        background = new VirtualBackground(loop, random, isTrain ? anyTask : "");
+        host = new VirtualStoreHost(loop, machine.disk(), random, background, pilesUpBands || random.nextInt(4) == 0);
         reads = new ReadAudit(fleet.ledger());
         // The backlog's budget is also what an install may merge at once, so a small one has shards merged in parts.
-        int backlogBytes = oneOf(1_200, 1_200, 8_000, 1 << 20, 1 << 20);
+        int backlogBytes = pilesUpBands ? (isTrain ? 1_200 : 8_000) : oneOf(1_200, 8_000, 1 << 20, 1 << 20);
         var budget = new Budget(backlogBytes / oneOf(1, 2), backlogBytes, oneOf(150, 400, 2_000));
         store = new RocksStore(folder, lineage, budget, host);
         meddleLater();
@@ -236,7 +241,7 @@ final class ShippedStore implements AuditedStore {
     /** As a crash does, wherever its background work has got to. */
     @Override
     public void close() {
-        fleet.tally().countIf(background.isHalfway("store-sweep"), Milestone.CRASHED_DURING_A_SWEEP);
+        fleet.tally().countIf(background.isHalfway(SWEEPING), Milestone.CRASHED_DURING_A_SWEEP);
         if (queries == null) {
             background.kill();
         } else {
@@ -249,7 +254,7 @@ final class ShippedStore implements AuditedStore {
     }
 
     private void noteInstall() {
-        fleet.tally().countIf(background.isHalfway("store-sweep"), Milestone.INSTALLED_DURING_A_SWEEP);
+        fleet.tally().countIf(background.isHalfway(SWEEPING), Milestone.INSTALLED_DURING_A_SWEEP);
         background.noteInstall();
         hasJustInstalled = random.nextBoolean();
     }

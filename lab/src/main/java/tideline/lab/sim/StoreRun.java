@@ -24,16 +24,6 @@ import tideline.sync.Tuning;
  * removals are reclaimed within seconds; and routes are slow, so that a fault can fall anywhere in a transfer.
  */
 final class StoreRun {
-    /** The worst faults need five or six things at once, which chance alone brings together too seldom. */
-    private enum Emphasis {
-        NONE,
-        /** Trains come back just in time for a prepared snapshot, and are cut off in it. */
-        PREPARED_SNAPSHOTS,
-        /** Trains stay away beyond the reclaimed map, while large records are deleted. */
-        JOINS,
-        /** Logs are damaged while the depots are cut off from each other. */
-        SALVAGE
-    }
 
     /** Where there is one, since a run makes thousands of small files and syncs each. */
     private static final Path FOLDER_IN_MEMORY = Path.of("/dev/shm");
@@ -68,8 +58,7 @@ final class StoreRun {
                     ? Files.createTempDirectory(FOLDER_IN_MEMORY, "tideline-stores")
                     : Files.createTempDirectory("tideline-stores");
             try {
-                fleet.keepStoresIn(folder);
-                new StoreRun(fleet).run();
+                new StoreRun(fleet).run(folder);
             } finally {
                 fleet.machines().forEach(Machine::kill);
                 Folders.delete(folder);
@@ -80,7 +69,8 @@ final class StoreRun {
         return fleet;
     }
 
-    private void run() {
+    private void run(Path folder) {
+        fleet.keepStoresIn(folder, emphasis);
         fleet.tell(() -> "the emphasis is " + emphasis);
         tuneFleet();
         List<Machine> depots = addDepots();
@@ -98,7 +88,7 @@ final class StoreRun {
                 case PREPARED_SNAPSHOTS ->
                     nemesis.cutSnapshots(
                             chunk -> WatchedInstaller.kindOf(chunk.bytes()) == Chunk.Kind.SHARD_PAGE
-                                    && random.nextInt(10) == 0,
+                                    && random.nextInt(5) == 0,
                             reclaimAfterMillis);
                 default ->
                     nemesis.cutSnapshots(

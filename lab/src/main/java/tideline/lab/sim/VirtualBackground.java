@@ -23,12 +23,13 @@ final class VirtualBackground {
     private final RandomGenerator random;
 
     private final int longestPauseMillis;
-    private final boolean waitsForInstalls;
+    private final String straddling;
     private final List<Task> tasks = new ArrayList<>();
     private @Nullable Task running;
 
-    VirtualBackground(VirtualLoop loop, RandomGenerator random, boolean waitsForInstalls) {
-        this.waitsForInstalls = waitsForInstalls;
+    /** @param straddling names a task that often waits, halfway, for the next install */
+    VirtualBackground(VirtualLoop loop, RandomGenerator random, String straddling) {
+        this.straddling = straddling;
         this.loop = loop;
         this.random = random;
 
@@ -140,7 +141,7 @@ final class VirtualBackground {
             run = run.isDone() ? null : run;
             // An install is rare and brief, so a task seldom straddles one unless it is made to wait for it.
             // One that holds a lock and wants another has read something, and is about to act on it.
-            awaitsInstall = run != null && waitsForInstalls && random.nextInt(locksHeld > 0 ? 2 : 30) == 0;
+            awaitsInstall = run != null && name.equals(straddling) && random.nextInt(locksHeld > 0 ? 2 : 200) == 0;
             beginAfter(awaitsInstall ? LONGEST_WAIT_MILLIS : run != null || isWanted ? anyPauseMillis() : restMillis);
         }
     }

@@ -41,12 +41,13 @@ final class VirtualStoreHost implements StoreHost {
     private long cpuNanos;
     private @Nullable RocksDB db;
 
-    VirtualStoreHost(VirtualLoop loop, MemoryDisk disk, RandomGenerator random, VirtualBackground background) {
+    VirtualStoreHost(
+            VirtualLoop loop, MemoryDisk disk, RandomGenerator random, VirtualBackground background, boolean isSlow) {
         this.loop = loop;
         this.disk = disk;
         this.random = random;
         this.background = background;
-        this.nanosPerLook = TimeUnit.SECONDS.toNanos(random.nextBoolean() ? 0 : 20);
+        this.nanosPerLook = TimeUnit.SECONDS.toNanos(isSlow ? 20 : 0);
     }
 
     @Override
