@@ -27,6 +27,9 @@ public sealed interface Event {
 
     record SnapshotOffered(String peer, long firstChunk) implements Event {}
 
+    /** No snapshot that is prepared, or was made for another peer, will do for this one. */
+    record ScanBegun(String peer) implements Event {}
+
     /** The rest of a delta will come as a snapshot of what it changed. */
     record SwitchedToCompacted(String peer, String reason) implements Event {}
 
@@ -93,6 +96,7 @@ public sealed interface Event {
             case VerdictReceived(var peer, var verdict) -> "verdict from %s: %s".formatted(peer, explain(verdict));
             case LeaseBroken(var peer) -> "the log was cut ahead of the stream to " + peer;
             case SnapshotOffered(var peer, var chunk) -> "snapshot for %s, from chunk %d".formatted(peer, chunk);
+            case ScanBegun(var peer) -> "scanning the store to make a snapshot for " + peer;
             case SwitchedToCompacted(var peer, var reason) ->
                 "the rest from %s comes compacted: %s".formatted(peer, reason);
             case TransferResumed(var peer, var plan) ->

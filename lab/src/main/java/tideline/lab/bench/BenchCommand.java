@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             TunnelBench.class,
             RestartsBench.class,
             SnapshotBench.class,
+            WeekendBench.class,
             SteadyBench.class,
             RemoteTrainBench.class,
             FlappingBench.class,

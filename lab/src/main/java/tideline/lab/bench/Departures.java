@@ -72,6 +72,17 @@ final class Departures {
         PreparedFolder.copy(trainFolder(gapMinutes), target, TRAIN);
     }
 
+    /**
+     * Deletes a train's folder, unless it is to be kept. A copy that rewrites its whole store would otherwise free none
+     * of the old files, which this folder links to as well. {@link #prepare} makes it again.
+     */
+    void releaseTrain(int gapMinutes) throws IOException {
+        if (!keepsEarlier) {
+            Files.delete(sizeFile(gapMinutes));
+            Folders.delete(trainFolder(gapMinutes));
+        }
+    }
+
     private Path prepareDepot() throws IOException, InterruptedException {
         long endMillis = System.currentTimeMillis();
         Folders.delete(depotFolder());
@@ -91,10 +102,7 @@ final class Departures {
             int latest = earlier.getFirst();
             partsHeld = plan.partsBefore(latest);
             copyTrainTo(latest, folder);
-            if (!keepsEarlier) {
-                Files.delete(sizeFile(latest));
-                Folders.delete(trainFolder(latest));
-            }
+            releaseTrain(latest);
         }
         replay.train(folder, TRAIN, partsHeld, plan.partsBefore(gapMinutes));
     }

@@ -27,6 +27,7 @@ final class GapTrial {
     private final Shape link;
     private final int depotCores;
     private final boolean earlyFaults;
+    private final long trimmedBytes;
     private long undisturbedBytes;
 
     GapTrial(
@@ -36,21 +37,24 @@ final class GapTrial {
             Shape link,
             int depotCores,
             boolean earlyFaults)
-            throws IOException {
+            throws IOException, InterruptedException {
+        departures.prepare(gapMinutes);
         this.archive = archive;
         this.departures = departures;
         this.gapMinutes = gapMinutes;
         this.link = link;
         this.depotCores = depotCores;
         this.earlyFaults = earlyFaults;
-        this.undisturbedBytes = departures.trimmedSnapshotBytes(gapMinutes);
+        this.trimmedBytes = departures.trimmedSnapshotBytes(gapMinutes);
+        this.undisturbedBytes = trimmedBytes;
     }
 
     void run(Kind kind, Site site, Report report) throws IOException, InterruptedException {
         report.put("gap_minutes", gapMinutes).put("mbit", link.megabitsPerSecond());
         report.put("trial", Ndjson.word(kind));
-        report.put("trimmed_snapshot_mb", departures.trimmedSnapshotBytes(gapMinutes) / 1e6);
+        report.put("trimmed_snapshot_mb", trimmedBytes / 1e6);
         site.expected().load(archive.sample());
+        departures.prepare(gapMinutes);
         departures.copyTrainTo(gapMinutes, site.folderOf(Train.nameOf(0)));
         ReplicaProcess depot = depot(site, Past.DEPOT);
         switch (kind) {
@@ -83,6 +87,7 @@ final class GapTrial {
     }
 
     private void exact(Site site, ReplicaProcess depot, Report report) throws IOException, InterruptedException {
+        departures.releaseTrain(gapMinutes);
         Homecoming homecoming = undisturbed(site, depot, report, "--catch-up", "exact");
         long missed = archive.plan().writesIn(gapMinutes);
         if (gapMinutes < HistoryReplay.LOG_RETENTION.toMinutes()) {
@@ -101,7 +106,6 @@ final class GapTrial {
     }
 
     private void reportBytes(Report report, double seconds, long linkBytes) throws IOException {
-        long trimmedBytes = departures.trimmedSnapshotBytes(gapMinutes);
         report.put("link_mb", linkBytes / 1e6).put("times_trimmed_bytes", (double) linkBytes / trimmedBytes);
         if (link.megabitsPerSecond() > 0) {
             report.put("times_trimmed_seconds", seconds / (trimmedBytes * 8 / (link.megabitsPerSecond() * 1e6)));

@@ -111,6 +111,11 @@ final class Past implements AutoCloseable {
         folder.settle();
     }
 
+    /** Ages all the writes so far beyond {@code --reclaim-after}, so a train that lacks any needs a whole snapshot. */
+    void reclaim() {
+        folder.reclaim();
+    }
+
     /** Gives these trains all that the depot holds so far, as if they had been linked until this moment. */
     void leaveWith(List<String> trains) throws IOException, InterruptedException {
         folder.copyTo(trains.stream().map(site::folderOf).toList());

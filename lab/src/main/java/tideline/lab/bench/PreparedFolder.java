@@ -93,6 +93,12 @@ final class PreparedFolder implements AutoCloseable {
         log.raise(map);
     }
 
+    /** Lets the store drop the removals of all that was applied. */
+    void reclaim() {
+        flush();
+        store.reclaim(map);
+    }
+
     /** Makes new folders, each named after its replica, that hold what this one does. */
     void copyTo(List<Path> others) throws IOException, InterruptedException {
         flush();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.Folders;
 import tideline.lab.fleet.LinkProxy;
@@ -29,7 +30,7 @@ final class Site implements AutoCloseable {
     private final @Nullable Path profile;
     private final Authority authority;
     private final Expected expected;
-    private final List<ReplicaProcess> replicas = new ArrayList<>();
+    private final List<ReplicaProcess> replicas = new CopyOnWriteArrayList<>();
     private final List<LinkProxy> links = new ArrayList<>();
     private int trains;
     private boolean settled;

@@ -143,6 +143,10 @@ abstract class Script {
         return events.stream().anyMatch(kind::isInstance);
     }
 
+    long scans() {
+        return events.stream().filter(Event.ScanBegun.class::isInstance).count();
+    }
+
     private void writeAndWait() {
         writers.forEach(writer -> fleet.clients().write(writer, 1));
         fleet.timeline().after(writeInterval.toMillis(), this::writeAndWait);

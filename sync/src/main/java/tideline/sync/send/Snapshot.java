@@ -13,10 +13,7 @@ final class Snapshot {
     private final long id;
     private final Scope scope;
     private final long writes;
-
-    /** The store's reclaimed map, if this is whole because of that; otherwise empty. */
-    private final ClockMap wholeBelow;
-
+    private final boolean isWhole;
     private final ChunkSource chunks;
     private int senders;
     private long usedMillis;
@@ -29,8 +26,7 @@ final class Snapshot {
         this.id = id;
         this.scope = scope;
         this.writes = context.coverage(scope.base()).countMissing(scope.map());
-        ClockMap reclaimed = context.store().reclaimed();
-        this.wholeBelow = context.coverage(scope.base()).covers(reclaimed) ? ClockMap.EMPTY : reclaimed;
+        this.isWhole = needsWhole(context.coverage(scope.base()));
         this.chunks = chunks;
         usedMillis = context.nowMillis();
     }
@@ -60,12 +56,16 @@ final class Snapshot {
         return chunks instanceof PreparedChunks;
     }
 
-    /** The writes that it stands for are the only measure of its size before it is made. */
+    /**
+     * A peer that needs a whole snapshot could get none smaller, however little it lacks. For any other, the writes that
+     * this one stands for are the only measure of its size before it is made.
+     */
     boolean isWorthSharing(Coverage held) {
-        return !isPrepared()
-                && scope.fromKey().length == 0
-                && (wholeBelow.isEmpty() || !held.covers(wholeBelow))
-                && writes <= 2 * held.countMissing(scope.map());
+        if (isPrepared() || scope.fromKey().length > 0) {
+            return false;
+        }
+        long missingWrites = held.countMissing(scope.map());
+        return needsWhole(held) ? missingWrites > 0 : !isWhole && writes <= 2 * missingWrites;
     }
 
     /** Whether the log still reaches back to it. If not, a receiver would only need another. */
@@ -93,5 +93,9 @@ final class Snapshot {
 
     boolean isUnusedFor(long millis) {
         return senders == 0 && context.nowMillis() - usedMillis >= millis;
+    }
+
+    private boolean needsWhole(Coverage held) {
+        return !held.covers(context.store().reclaimed());
     }
 }

@@ -59,9 +59,9 @@ final class SnapshotSender implements Transfer {
         return need.progress().nextKey();
     }
 
-    /** A prepared snapshot has chunks that an old peer cannot read, and completes keys only some megabytes at a time. */
+    /** A prepared snapshot has chunks that an old peer cannot read. */
     boolean takesPrepared() {
-        return peer.canTake(KeyReached.class) && !need.progress().needsSmallPieces();
+        return peer.canTake(KeyReached.class);
     }
 
     boolean hasBegun(Snapshot candidate) {

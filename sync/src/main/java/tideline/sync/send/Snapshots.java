@@ -11,6 +11,7 @@ import tideline.log.Disk;
 import tideline.record.DiskFullException;
 import tideline.store.PreparedSnapshot;
 import tideline.store.SnapshotReader;
+import tideline.sync.Event;
 import tideline.sync.host.Lane;
 import tideline.sync.local.Context;
 import tideline.sync.local.KnownDepots;
@@ -18,7 +19,7 @@ import tideline.sync.local.KnownDepots;
 /**
  * Finds each waiting peer a snapshot: the one that it had begun, or else a prepared one, or else one made on demand. Of
  * those it makes as few as it can, and one at a time. A new one is trimmed by what all its takers hold, and a peer
- * shares one unless that would more than double what it is sent.
+ * shares one unless that would more than double what it is sent. So all that need a whole one share it.
  */
 public final class Snapshots {
     /** Trains return in groups, and the first waits this long for the others. */
@@ -180,6 +181,7 @@ public final class Snapshots {
         context.loop().offload(Lane.BULK, () -> open(fileName, base, fromKey), opened -> {
             starting = false;
             if (opened.orElse(null) instanceof Opened(var reader, var file)) {
+                context.report(new Event.ScanBegun(takers.getFirst().peer().name()));
                 var scope = new Snapshot.Scope(reader.base(), reader.map(), fromKey);
                 add(id, scope, new SpooledChunks(context, reader, fileName, file), takers);
                 match();

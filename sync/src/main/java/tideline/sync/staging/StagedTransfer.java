@@ -75,8 +75,7 @@ public final class StagedTransfer {
                 pipeline.floor(),
                 position.ceiling(),
                 position.nextKey(),
-                position.hasEndedAPass() && !position.isInPass(),
-                position.needsSmallPieces());
+                position.hasEndedAPass() && !position.isInPass());
     }
 
     /** Of the snapshot that is unfinished, which its own source can resume by the number of a chunk; or 0. */

@@ -21,9 +21,7 @@ final class TransferPosition {
     private long snapshotChunks;
 
     private long sizeBytes;
-    private long bytesSinceKey;
-    /** Of chunks that led to no key before their snapshot was cut off. */
-    private long wastedBytes;
+    private boolean hasChunksSinceKey;
 
     TransferPosition(Lineage lineage) {
         this.lineage = lineage;
@@ -35,11 +33,11 @@ final class TransferPosition {
             case SpoolEntry.Chunk(var bytes) -> {
                 snapshotChunks++;
                 sizeBytes += bytes.length;
-                bytesSinceKey += bytes.length;
+                hasChunksSinceKey = true;
             }
             case SpoolEntry.KeyReached(var key) -> {
                 nextKey = Arrays.compareUnsigned(key, nextKey) > 0 ? key : nextKey;
-                bytesSinceKey = 0;
+                hasChunksSinceKey = false;
             }
             case SpoolEntry.End() -> endPass();
             case SpoolEntry.Writes(var blocks) ->
@@ -74,7 +72,7 @@ final class TransferPosition {
     }
 
     boolean hasChunksSinceKey() {
-        return bytesSinceKey > 0;
+        return hasChunksSinceKey;
     }
 
     byte[] nextKey() {
@@ -94,11 +92,6 @@ final class TransferPosition {
         return sizeBytes;
     }
 
-    /** Whether changes of source have come too often for the pieces that were sent, and have cost a fifth or more. */
-    boolean needsSmallPieces() {
-        return wastedBytes > 0 && 5 * (wastedBytes + bytesSinceKey) > sizeBytes;
-    }
-
     private void start(SpoolEntry.Start start) {
         compacted = entries == 0 ? start.compacted() : compacted;
         entriesBeforeLastSnapshot = entries;
@@ -106,8 +99,7 @@ final class TransferPosition {
         isInPass = true;
         snapshotId = start.snapshotId();
         snapshotChunks = 0;
-        wastedBytes += bytesSinceKey;
-        bytesSinceKey = 0;
+        hasChunksSinceKey = false;
     }
 
     private void endPass() {
@@ -116,6 +108,6 @@ final class TransferPosition {
         nextKey = FIRST_KEY;
         snapshotId = 0;
         snapshotChunks = 0;
-        bytesSinceKey = 0;
+        hasChunksSinceKey = false;
     }
 }

@@ -11,10 +11,9 @@ import tideline.clock.ClockMap;
  * @param ceiling the writes that are staged for any key. Nothing can be installed until the floor has reached it
  * @param nextKey where the pass that is under way has got to; empty at the first key
  * @param needsTail whether no pass is under way, and only the writes from the floor to the ceiling are missing
- * @param needsSmallPieces whether its source changes too often for large pieces to arrive whole
  */
-public record Progress(ClockMap floor, ClockMap ceiling, byte[] nextKey, boolean needsTail, boolean needsSmallPieces) {
-    public static final Progress NONE = new Progress(ClockMap.EMPTY, ClockMap.EMPTY, new byte[0], false, false);
+public record Progress(ClockMap floor, ClockMap ceiling, byte[] nextKey, boolean needsTail) {
+    public static final Progress NONE = new Progress(ClockMap.EMPTY, ClockMap.EMPTY, new byte[0], false);
 
     private static final int MAX_KEY_BYTES = 1024;
 
@@ -22,11 +21,11 @@ public record Progress(ClockMap floor, ClockMap ceiling, byte[] nextKey, boolean
     ByteWriter writeTo(ClockMap known, ByteWriter out) {
         floor.writeChanges(known, out);
         ceiling.writeChanges(known, out);
-        return out.sized(nextKey).bool(needsTail).bool(needsSmallPieces);
+        return out.sized(nextKey).bool(needsTail);
     }
 
     static Progress readFrom(ClockMap known, ByteReader in) {
-        return new Progress(Codec.readMap(known, in), Codec.readMap(known, in), readKey(in), in.bool(), in.bool());
+        return new Progress(Codec.readMap(known, in), Codec.readMap(known, in), readKey(in), in.bool());
     }
 
     static byte[] readKey(ByteReader in) {
