@@ -23,6 +23,7 @@ final class Clients {
     /** Catch-ups and installs must not hold up a local write. Only a pause, or a slow disk, may. */
     private static final long PROMPT_MILLIS = 1_000;
 
+    private static final int RECORDS_LINGERING = 12;
     private static final int FIRST_DEFINITIONS = 3;
     private static final int EDITS_TO_A_DEFINITION = 150;
 
@@ -161,6 +162,11 @@ final class Clients {
         if (usesIndexes && (definitions < FIRST_DEFINITIONS || random.nextInt(EDITS_TO_A_DEFINITION) == 0)) {
             definitions++;
             return new RandomQueries(random).anyDefinition();
+        }
+        if (editsToANewRecord < Integer.MAX_VALUE && random.nextInt(editsToANewRecord) == 0) {
+            Key old = new Key(
+                    "defects", "D" + Math.max(0, editsMade / editsToANewRecord - random.nextInt(RECORDS_LINGERING)));
+            return new Edit(Op.DELETE, Merge.KEEP, old, List.of(), List.of());
         }
         // A draw within a draw, so that the first records are hot.
         Key key = new Key(

@@ -131,7 +131,7 @@ final class StoreRun {
                 oneOf(0, 45_000),
                 readBytes == 500 ? oneOf(0, 2_000) : 0));
         fleet.prepareSnapshots(emphasis == Emphasis.PREPARED_SNAPSHOTS || random.nextBoolean());
-        fleet.clients().use(oneOf(4, 8, 20), emphasis == Emphasis.JOINS ? 300 : oneOf(10, 100, 300));
+        fleet.clients().use(oneOf(4, 8, 20), emphasis == Emphasis.JOINS ? 200 : oneOf(10, 100, 300));
         fleet.clients().shapeEdits(oneOf(3, 8), oneOf(3, 10));
         if (random.nextInt(3) > 0) {
             fleet.clients().moveOn(oneOf(5, 15));
@@ -159,7 +159,13 @@ final class StoreRun {
 
     private List<Machine> addTrains(List<String> depots) {
         List<Machine> trains = new ArrayList<>();
-        for (int train = oneOf(2, 3, 4); train > 0; train--) {
+        int count = oneOf(2, 3, 4);
+        if (emphasis == Emphasis.NONE && random.nextBoolean()) {
+            fleet.neighbours(IntStream.rangeClosed(1, count)
+                    .mapToObj(number -> "train-" + number)
+                    .toList());
+        }
+        for (int train = count; train > 0; train--) {
             List<String> preferred = new ArrayList<>(depots);
             Collections.shuffle(preferred, random);
             chooseNextMachine();
