@@ -3,12 +3,11 @@
 **The problem.** A train's live stream is 3 Mbit/s. Twelve trains in a yard behind one 50 Mbit/s link use three quarters of it just to stay current, and after ten
 minutes out they fetch the same 170 MB twelve times. Two trains side by side in a tunnel cannot see each other's defects at all.
 
-## The design
+[docs/neighbours.md](../docs/neighbours.md) describes what was built. This page says why.
 
-**One upstream each.** Trains that can reach each other link as *neighbours*. Every train streams, in both directions, with exactly one upstream peer: its depot, or a
-neighbour that is its *parent*. So the trains of a yard form a tree, whose root is the *fetcher*. A *follower* keeps its link to a depot on standby, for heartbeats and maps.
+## Which way do a follower's writes go?
 
-Our first plan had each follower download from the fetcher but upload over its own link. We dropped it on paper:
+Our first plan had each follower download from the fetcher, and upload over its own link to the depot. We dropped it on paper, in favour of one two-way stream for each train:
 
 | | uploads over each train's own link | uploads along the tree (chosen) |
 |---|---|---|
@@ -16,33 +15,47 @@ Our first plan had each follower download from the fetcher but upload over its o
 | neighbours' writes | Each train finds the other eleven's writes missing at the depot, and uploads them too: 144 copies for 12 trains. | Once. |
 | the protocol | Each direction must be wanted separately. | Streams stay as they are. |
 | causal order in a beat | The depot no longer knows an upload's causes. | As before, a train sends all that its depot is not known to hold. |
-| a stuck parent | Delays downloads only. | Delays uploads too, until it is noticed. The write is meanwhile on the neighbours' disks. |
+| a stuck parent | Delays downloads only. | Delays uploads too, until it is noticed. |
 
-A star would not do either: 38 followers of one fetcher take 6.5 GB through its 1 Gbit/s port, which is 52 s.
+The last row is the price, and is why a follower watches its depot's maps for its own writes.
 
-**Choosing a parent.** Each train tells its neighbours its *upstream*: the names from the root down to itself, and the root's rank. Roots are ranked by whether their depot
-answers, then by their backlog in powers of two, then by whether they are fetching already, and last by name.
+## Other choices
 
-1. A root joins any tree with a better root. A follower stays where it is, so a fetcher is never displaced by one of its own followers. Only in a tree with no depot
-   does a follower move to a better tree, which joins up trains that cannot all reach each other.
-2. It takes the shallowest parent with fewer than three children. A parent tells each child how many are ahead of it, and a fourth moves on if anyone has room.
-3. It takes no path that has its own name in it, or that of a neighbour that has been silent for 2.5 s; and no parent unless each one's log covers the other's gap, by the maps that they exchange.
-4. A train offers no path while it takes a snapshot, while it is restoring from a depot, or while it cannot log what has arrived (a full or hung disk).
-5. A train that has lost its parent, or just found a depot, waits 300 ms. By then its fellow orphans have spoken, and only the best goes to the depot.
-6. A follower checks the tree against its own depot's maps. If nothing that the depot holds arrives for 4 s, or nothing that the train holds reaches the depot for 6 s, it avoids that
-   root for a minute. That catches two depots that are cut off from each other. The first test is waived while the root has a backlog, which covers its wait in a depot's queue.
-7. With a depot of protocol version 2, a train follows nobody.
+These too were settled by arithmetic, and only the winner was built.
 
-**The state.** A train treats its depot's heartbeats as if it streamed, always. A heartbeat names a position in the depot's log, which means nothing without the stream, so on a
-standby link the depot follows each heartbeat with its map. Any map stands for the positions that were announced before it. Neighbours' links play no part in the state, except that
-a neighbour can prove this train's disk old.
+| choice | what lost | why |
+|---|---|---|
+| A tree with three children to a parent | All follow the fetcher | 38 backlogs are 6.5 GB, or 52 s through its 1 Gbit/s port. |
+| Paths, as in BGP | The depots' heap over sorted names | A yard's members change all the time, and need not all reach each other. Each arrival would reshuffle the heap. |
+| The root with the least backlog | The first by name | A current train would become `catching-up` because one that had been away for hours sorted first. |
+| Only roots compete | Any train may challenge the fetcher | A follower trails its fetcher by moments, so the two would swap places whenever the backlog halved. |
+| Neighbours may use different depots | One tree for each depot | It needs no check against the depot's maps, but a terminus would fetch everything once for each home depot. |
+| JmDNS | JGroups | We need only addresses, and DNS-SD can be inspected with standard tools. JmDNS asks only when a listener is added, so we add ours again every three seconds. |
 
-**Deltas only.** A source makes no snapshot or estimate for a neighbour, and a requester takes none. A fetcher tells its depot how many trains follow it, and its delta is weighed against
-that many more compacted transfers.
+## What the review found
 
-**What is safe.** A neighbour's confirmation satisfies `wait_for=peer` and nothing else. A train with `--neighbour` drops from its log only what some depot is known to hold. It learns that from
-its depot's maps and confirmations, and from its parent's word, so that the log of a follower with no depot stays bounded. That word is never used to leave anything out of an upload. Writes that no
-depot is known to hold do not wait for the depot's turn.
+A second engineer attacked the written design against the code, before it was built. They found no way to lose a write or bring a deleted one back, and nine other faults.
 
-**Trust.** A peer that was dialled as a neighbour, or that dialled a train with `--neighbour`, must be a train. Neighbours never pool memberships. Each must already have joined a fleet through
-a depot, and they must share an authority, a fleet name or a depot.
+| finding | what we did |
+|---|---|
+| A fetcher on a slow radio always has a backlog, so its followers would wait for it for ever. | One child at a time tries its own link (`LinkTrial`). |
+| A child with one write that its parent lacks would wait for the parent's turn, for the whole of its backlog, and its own writes with it. | Neighbours' streams take no turn. At the depot, an upload needs one only for a large backlog that another depot holds. |
+| The depot would graft a follower's standby link after a second, which starts both directions. | It never grafts a follower. |
+| The depot could decide on compacting before the followers had attached. | It decides after 1.5 s at the soonest. A train that began a compacted transfer on a link under 15 s old gives it up for a neighbour's delta. |
+| Word of what depots hold flowed only down the tree, so a root with no depot would fill its disk. | It flows both ways. We did not save it in the memo as they proposed: see [the limits](../docs/limits.md#neighbours). |
+| The check on uploads could be satisfied by other trains' writes. | It counts only the train's own. |
+| A map that replaced a position would grant it a fresh grace, and so a false `current`. | Positions keep their deadlines, and a map only crosses them off. |
+| A live root's backlog swings with each beat, so ranks would flap. | Under 100,000 writes counts as none. |
+| A compacted install could strand a neighbour's writes below the cutoff. | It waits until a depot holds all that the train came back with. |
+
+Two smaller points were left. A train does not count the writes that it carries for others. And one that a neighbour shows to have an old disk stays `restoring` only until its depot has vouched for it, which may be at once.
+
+## What the simulator found
+
+- **Trains that all needed snapshots followed each other for ever.** One went to the depot, was offered a snapshot, and so stopped offering a path. It then gave up its snapshot to follow
+  the next, which did the same. Now such a train gives up its depot only for a root that has its delta already.
+- **A window of 5 ms in which any train could say `current` at a restoring depot.** It had always been there, between the depot's first heartbeat and the train's asking for the stream. The check
+  saw it once it stopped excusing links on standby.
+- **A third of a short backlog was sent again when the fetcher stalled.** The sender's window doubled until confirmations took a second, and so overshot to two. It now grows by less as it nears that mark.
+- **Trees rearranged themselves 15 s into a quiet spell,** when a stale "needs a snapshot" from the handshake ran out.
+- **A follower tried its own link the moment that it came back,** because the timer for that had been running in the tunnel.
