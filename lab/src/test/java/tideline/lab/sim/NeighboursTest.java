@@ -15,6 +15,7 @@ import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.sync.Event;
 import tideline.sync.State;
 import tideline.sync.Status;
 import tideline.sync.Tuning;
@@ -157,6 +158,9 @@ class NeighboursTest extends Yard {
     void aDepotThatIsReachedAsANeighbourIsRefused() {
         depot = fleet.addDepot("depot-1");
         fleet.addDepot("depot-2", "depot-1");
+        fleet.listen((machine, event) -> assertFalse(event instanceof Event.LinkUp up
+                && machine.toString().equals("train-1")
+                && up.peer().equals("depot-2")));
         fleet.neighbours(List.of("depot-2"));
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
