@@ -1,5 +1,6 @@
 package tideline.lab.sim;
 
+import java.util.Set;
 import java.util.stream.LongStream;
 import tideline.clock.Spans;
 import tideline.clock.Tag;
@@ -8,6 +9,7 @@ import tideline.record.block.Block;
 import tideline.sync.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.Upstream;
 
 /**
  * Reads all that passes one end of a connection. It holds what that replica serves against what the requester really
@@ -58,6 +60,12 @@ final class Tap {
             case Message.Writes writes -> writes.blocks().forEach(block -> checkIsMissing(Block.parse(block)));
             case Message.Offer _, Message.Resume _, Message.EstimateWanted _ ->
                 Violation.unless(!(isOnTrain && isToTrain), "neighbours speak of snapshots");
+            case Message.TreePlace place
+            when place.offered() instanceof Upstream upstream ->
+                Violation.unless(
+                        Set.copyOf(upstream.path()).size() == upstream.path().size(),
+                        "a train follows itself: %s",
+                        upstream);
             case Message.Heartbeat heartbeat -> {
                 checkUnsent(heartbeat.unsentWrites());
                 return new Overheard(message, process.storageAudit().inLog(), process.backlogOwedByOthersThan(hearsay));

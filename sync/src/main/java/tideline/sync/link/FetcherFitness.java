@@ -30,19 +30,20 @@ record FetcherFitness(Upstream asRoot, boolean canServe, boolean isDeepInSnapsho
                 && sessions.stream().allMatch(session -> session.inbound().stalledMillis() < STALL_MILLIS);
         List<String> self = List.of(context.name());
         if (depot == null) {
-            return new FetcherFitness(new Upstream(Upstream.NO_DEPOT, false, self), canLog, false);
+            return new FetcherFitness(new Upstream(Upstream.NO_DEPOT, false, false, self), canLog, false);
         }
         Inbound inbound = depot.inbound();
         boolean isYoung = depot.link().ageMillis() < YOUNG_LINK_MILLIS;
-        long missing = Math.max(depot.backlogWrites(), depot.heard().missingFromMap());
+        long missing = Math.max(inbound.missingWrites(), depot.heard().missingFromMap());
         // The greeting spares a whole yard from finding out, one after another, that each needs a snapshot.
         boolean takesSnapshot = inbound.method() == null
                 ? isYoung && missing > 0 && depot.heard().holding().needsSnapshot()
                 : depot.isStreaming() && inbound.method() != CatchUpMethod.DELTA;
         int backlog =
                 Long.SIZE - Long.numberOfLeadingZeros(missing / context.tuning().liveWrites());
+        boolean uploading = depot.outbound().missingWrites() > context.tuning().liveWrites();
         return new FetcherFitness(
-                new Upstream(backlog, inbound.isTakingDelta(), self),
+                new Upstream(backlog, inbound.isTakingDelta(), uploading, self),
                 canLog && !takesSnapshot && !restoring,
                 takesSnapshot && !isYoung);
     }

@@ -1,9 +1,7 @@
 package tideline.sync.link;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +21,6 @@ final class NeighbourTree {
     /** Long enough for the news of a lost parent to cross the yard, so that only the best orphan goes to the depot. */
     private static final long ORPHAN_MILLIS = 300;
 
-    private static final long AVOID_MILLIS = 60_000;
-
     private sealed interface Phase {}
 
     /** Streams with its depot, if it has one. */
@@ -33,7 +29,7 @@ final class NeighbourTree {
     private record Child(ParentCandidate parent) implements Phase {}
 
     /** Streams with its depot for a moment, in case that is quicker than this fetcher. */
-    private record OnTrial(String fetcher, long untilMillis) implements Phase {}
+    private record OnTrial(ParentCandidate fetcher, long untilMillis) implements Phase {}
 
     /** Streams with its children alone. */
     private record Orphan(long untilMillis) implements Phase {}
@@ -43,15 +39,12 @@ final class NeighbourTree {
     private final Standing standing;
     private final DeliveryWatch watch;
     private final LinkTrial trial;
+    private final Avoidance avoidance;
 
     /** In the order in which they came, so that it is a newcomer that has to move on. */
     private final List<Session> children = new ArrayList<>();
 
-    /** Fetchers that this train does better without, and until when. */
-    private final Map<String, Long> avoided = new HashMap<>();
-
     private Phase phase = new Root();
-    private long lastLogEnd;
 
     NeighbourTree(Context context, Sink sink, Standing standing) {
         this.context = context;
@@ -59,6 +52,7 @@ final class NeighbourTree {
         this.standing = standing;
         watch = new DeliveryWatch(context, sink.confirmations());
         trial = new LinkTrial(context);
+        avoidance = new Avoidance(context);
     }
 
     static boolean isChild(Session session) {
@@ -73,7 +67,7 @@ final class NeighbourTree {
             case Child(var parent) -> review(parent, candidates);
             case Orphan(long untilMillis) when context.nowMillis() < untilMillis -> phase;
             case OnTrial(var fetcher, long untilMillis) ->
-                context.nowMillis() < untilMillis ? phase : endTrial(fetcher);
+                context.nowMillis() < untilMillis ? phase : endTrial(fetcher.name());
             case Orphan _, Root _ ->
                 best(candidates, candidate -> fitness.yieldsTo(candidate.upstream()))
                         .map(this::follow)
@@ -97,12 +91,7 @@ final class NeighbourTree {
         sessions.stream()
                 .filter(Session::isStreaming)
                 .forEach(session -> session.neighbouring().tick());
-        long logEnd = context.log().extent().end();
-        if (logEnd != lastLogEnd) {
-            // An idle fleet has no bytes to save, and should stay at rest.
-            avoided.values().removeIf(untilMillis -> untilMillis <= context.nowMillis());
-            lastLogEnd = logEnd;
-        }
+        avoidance.tick();
         if (!(phase instanceof Child(var parent) && answeringDepot(sessions) instanceof Session depot)) {
             watch.restart();
             trial.restart();
@@ -113,13 +102,13 @@ final class NeighbourTree {
             watch.restart();
         }
         if (watch.check(depot.heard().holding().newest()) instanceof String problem) {
-            avoid(parent.upstream().root());
+            avoidance.avoid(parent.upstream().root());
             phase = leave(problem);
         } else if (parent.upstream().backlog() == 0 || !parent.isRootWithFirstChild(context.name())) {
             trial.restart();
         } else if (trial.isDue(depot.heard().missingFromMap())) {
             context.report(new Event.Following(null, parent.name() + " is slow, so trying this train's own link"));
-            phase = new OnTrial(parent.name(), context.nowMillis() + LinkTrial.TRIAL_MILLIS);
+            phase = new OnTrial(parent, context.nowMillis() + LinkTrial.TRIAL_MILLIS);
         }
     }
 
@@ -127,12 +116,8 @@ final class NeighbourTree {
         if (!trial.hasSucceeded()) {
             return leave("this train's own link is no quicker");
         }
-        avoid(fetcher);
+        avoidance.avoid(fetcher);
         return new Root();
-    }
-
-    private void avoid(String fetcher) {
-        avoided.put(fetcher, context.nowMillis() + AVOID_MILLIS);
     }
 
     private List<ParentCandidate> candidatesAmong(List<Session> sessions, boolean hasDepot) {
@@ -143,24 +128,21 @@ final class NeighbourTree {
         return ParentCandidate.among(sessions, context.name()).stream()
                 .filter(candidate -> !hasDepot
                         || (candidate.upstream().reachesDepot()
-                                && !avoided.containsKey(candidate.upstream().root())))
+                                && !avoidance.avoids(candidate.upstream().root())))
                 .toList();
     }
 
-    /** A fetcher's followers stay with it, however it ranks. Trees with no depot must join up wherever they touch. */
     private Phase review(ParentCandidate before, List<ParentCandidate> candidates) {
         if (!(best(candidates, each -> each.session() == before.session()).orElse(null)
                 instanceof ParentCandidate parent)) {
             return leave(before.name() + " can no longer serve this train");
         }
-        Upstream upstream = parent.upstream();
-        if (!upstream.root().equals(before.upstream().root())) {
+        if (!parent.upstream().root().equals(before.upstream().root())) {
             watch.restart();
         }
-        Predicate<ParentCandidate> isBetter = each -> each.upstream().root().equals(upstream.root())
-                ? each.place().hasRoom() && parent.isTooFullFor(context.name())
-                : !upstream.reachesDepot() && each.upstream().outranks(upstream);
-        return best(candidates, isBetter).map(this::follow).orElseGet(() -> new Child(parent));
+        return best(candidates, each -> each.isBetterThan(parent, context.name()))
+                .map(this::follow)
+                .orElseGet(() -> new Child(parent));
     }
 
     private Optional<ParentCandidate> best(List<ParentCandidate> candidates, Predicate<ParentCandidate> wanted) {
@@ -179,6 +161,7 @@ final class NeighbourTree {
     /** The wait varies, or two trains that had chosen each other could do so again and again. */
     private Phase leave(String reason) {
         context.report(new Event.Following(null, reason));
+        avoidance.noteParentLost();
         long waitMillis = ORPHAN_MILLIS + context.host().random().nextLong(ORPHAN_MILLIS / 3);
         context.loop().schedule(waitMillis, context::changed);
         return new Orphan(context.nowMillis() + waitMillis);
@@ -194,9 +177,12 @@ final class NeighbourTree {
         };
         // Trains that are still looking for a place would otherwise find it with each other.
         boolean isPlaced = parent == null || parent.hasTakenOn(context.name());
-        int followers = children.stream()
-                .mapToInt(child -> 1 + child.link().followers())
-                .sum();
+        // A trial is made on behalf of the whole tree, so that the depot does not compact it.
+        int followers = phase instanceof OnTrial(var fetcher, var _)
+                ? fetcher.place().followers()
+                : children.stream()
+                        .mapToInt(child -> 1 + child.link().followers())
+                        .sum();
         return new TreePlace(
                 parent == null ? null : parent.name(),
                 fitness.canServe() ? upstream : null,

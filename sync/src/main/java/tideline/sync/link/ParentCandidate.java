@@ -55,14 +55,28 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
 
     /** Whether more than a live stream's worth is on its way, in either direction, at the root or on this link. */
     boolean hasBacklogAhead(long liveWrites) {
-        return upstream.backlog() > 0 || session.backlogWrites() > liveWrites;
+        return upstream.backlog() > 0 || upstream.uploading() || session.backlogWrites() > liveWrites;
     }
 
     boolean isRootWithFirstChild(String child) {
         return upstream.path().size() == 1 && place.children().indexOf(child) == 0;
     }
 
-    boolean isTooFullFor(String child) {
-        return place.children().size() == TreePlace.FAN_OUT && !hasTakenOn(child);
+    /**
+     * Whether a child of the other should move here. The first neighbour to answer is seldom the best parent, but depth
+     * matters only to a backlog. A fetcher's followers stay with it, however it ranks, whereas trees with no depot must
+     * join up wherever they touch.
+     */
+    boolean isBetterThan(ParentCandidate other, String child) {
+        if (!upstream.root().equals(other.upstream.root())) {
+            return !other.upstream.reachesDepot() && upstream.outranks(other.upstream);
+        }
+        boolean isCrowdedOut = other.place.children().size() == TreePlace.FAN_OUT && !other.hasTakenOn(child);
+        boolean hasBacklog = upstream.reachesDepot() && upstream.backlog() > 0;
+        return place.hasRoom()
+                && (isCrowdedOut
+                        || (hasBacklog
+                                && upstream.path().size()
+                                        < other.upstream.path().size()));
     }
 }

@@ -11,12 +11,14 @@ import tideline.clock.MalformedException;
 /**
  * The way by which the fleet's writes reach a train among its neighbours, as in a path-vector routing protocol.
  *
- * @param backlog how far the root and its depot are apart, in powers of two: 0 if they are level, and {@link #NO_DEPOT} if it
+ * @param backlog how far the root is behind its depot, in powers of two: 0 if it is level, and {@link #NO_DEPOT} if it
  *     has none. It is coarse so that it is seldom news.
  * @param fetching whether the root is taking a delta from its depot already
+ * @param uploading whether the root has a backlog for its depot. That is no part of its rank, which must not get worse
+ *     by its going to the depot, or two roots would each give way to the other.
  * @param path the trains' names, from the root to the one that offers this
  */
-public record Upstream(int backlog, boolean fetching, List<String> path) {
+public record Upstream(int backlog, boolean fetching, boolean uploading, List<String> path) {
     public static final int NO_DEPOT = Long.SIZE;
     public static final int LONGEST_PATH = 64;
 
@@ -38,7 +40,7 @@ public record Upstream(int backlog, boolean fetching, List<String> path) {
     }
 
     public Upstream notFetching() {
-        return new Upstream(backlog, false, path);
+        return new Upstream(backlog, false, uploading, path);
     }
 
     /** As a child of the last train would offer it. */
@@ -46,15 +48,16 @@ public record Upstream(int backlog, boolean fetching, List<String> path) {
         return new Upstream(
                 backlog,
                 fetching,
+                uploading,
                 Stream.concat(path.stream(), Stream.of(child)).toList());
     }
 
     void writeTo(ByteWriter out) {
-        out.varLong(backlog).bool(fetching).list(path, (name, _) -> out.string(name));
+        out.varLong(backlog).bool(fetching).bool(uploading).list(path, (name, _) -> out.string(name));
     }
 
     static Upstream readFrom(ByteReader in) {
-        var upstream = new Upstream((int) in.upTo(NO_DEPOT), in.bool(), in.list(Clock::readWriter));
+        var upstream = new Upstream((int) in.upTo(NO_DEPOT), in.bool(), in.bool(), in.list(Clock::readWriter));
         MalformedException.unless(!upstream.path.isEmpty() && upstream.path.size() <= LONGEST_PATH, "bad path");
         return upstream;
     }
