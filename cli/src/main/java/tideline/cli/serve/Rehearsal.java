@@ -9,7 +9,6 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import tideline.cli.Main;
 import tideline.server.Server;
 import tideline.server.StartupException;
@@ -21,8 +20,6 @@ import tideline.server.certs.Authority;
  */
 public final class Rehearsal {
     private static final String RECORD = "/v1/records/assets/A1";
-    private static final int BATCHES = 40;
-    private static final int BATCH_WRITES = 10_000;
 
     private Rehearsal() {}
 
@@ -30,10 +27,12 @@ public final class Rehearsal {
         Path dir = Path.of(args[0]);
         Authority fleet = Authority.create(dir.resolve("certs"), "rehearsal");
         try (Server depot = start(dir, fleet, "depot", "--listen=127.0.0.1:0")) {
-            var random = new Random(1);
-            for (int batch = 0; batch < BATCHES; batch++) {
-                call(depot, "POST /v1/batch", batchOf(random));
+            var batch = new StringBuilder();
+            for (int i = 0; i < 2_000; i++) {
+                batch.append("{\"op\":\"patch\",\"collection\":\"assets\",\"merge\":\"latest\",");
+                batch.append("\"id\":\"A" + i + "\",\"body\":{\"n\":" + i + "}}\n");
             }
+            call(depot, "POST /v1/batch", batch.toString());
             try (Server train = start(dir, fleet, "train", "--peer=" + depot.listenAddress())) {
                 call(train, "PUT " + RECORD + "?wait_for=peer", "{\"note\":\"worn\",\"at\":[1.5]}");
                 call(train, "GET " + RECORD + "?wait_for=current&timeout=10s", "");
@@ -43,21 +42,6 @@ public final class Rehearsal {
                 }
             }
         }
-    }
-
-    /** Enough of a backlog that the JVM keeps profiles of the code that decodes, folds and flushes one. */
-    private static String batchOf(Random random) {
-        var batch = new StringBuilder();
-        for (int i = 0; i < BATCH_WRITES; i++) {
-            int id = random.nextInt(1 << random.nextInt(4, 24));
-            batch.append(
-                    i % 10 == 0
-                            ? "{\"op\":\"patch\",\"collection\":\"notes\",\"id\":\"N%d\",\"body\":{\"text\":\"seen %d times\",\"open\":%b}}\n"
-                                    .formatted(id, random.nextInt(99), random.nextBoolean())
-                            : "{\"op\":\"patch\",\"collection\":\"assets\",\"merge\":\"latest\",\"id\":\"A%08d\",\"body\":{\"n\":%d,\"x\":%d.%d}}\n"
-                                    .formatted(id, i, random.nextInt(99), random.nextInt(9)));
-        }
-        return batch.toString();
     }
 
     private static Server start(Path dir, Authority fleet, String role, String link)

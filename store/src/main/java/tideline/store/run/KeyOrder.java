@@ -11,8 +11,6 @@ public final class KeyOrder {
     private static final int DIGIT_BYTES = 5;
     private static final int ROW_BITS = 21;
     private static final int LENGTH_BITS = 3;
-    private static final int RADIX_BITS = 11;
-    private static final int LEAST_FOR_RADIX = 2 << RADIX_BITS;
     static final int MAX_ROWS = 1 << ROW_BITS;
 
     private final byte[] bytes;
@@ -60,11 +58,7 @@ public final class KeyOrder {
             // Flipping the sign makes a signed sort unsigned.
             places[place] = (digit(row, depth) << ROW_BITS | row) ^ Long.MIN_VALUE;
         }
-        if (to - from < LEAST_FOR_RADIX) {
-            Arrays.sort(places, from, to);
-        } else {
-            sortByRadix(from, to);
-        }
+        Arrays.sort(places, from, to);
         int tieFrom = from;
         while (tieFrom < to) {
             long digit = places[tieFrom] >>> ROW_BITS;
@@ -80,32 +74,6 @@ public final class KeyOrder {
             }
             tieFrom = tieTo;
         }
-    }
-
-    /** Lowest bits first. The rows' numbers are in order already, and every pass is stable, so they need none. */
-    private void sortByRadix(int from, int to) {
-        long[] source = Arrays.copyOfRange(places, from, to);
-        long[] target = new long[source.length];
-        for (int shift = ROW_BITS; shift < Long.SIZE; shift += RADIX_BITS) {
-            int[] next = new int[(1 << RADIX_BITS) + 1];
-            for (long place : source) {
-                next[bucket(place, shift) + 1]++;
-            }
-            for (int bucket = 1; bucket < next.length; bucket++) {
-                next[bucket] += next[bucket - 1];
-            }
-            for (long place : source) {
-                target[next[bucket(place, shift)]++] = place;
-            }
-            long[] sorted = target;
-            target = source;
-            source = sorted;
-        }
-        System.arraycopy(source, 0, places, from, source.length);
-    }
-
-    private static int bucket(long place, int shift) {
-        return (int) ((place ^ Long.MIN_VALUE) >>> shift) & ((1 << RADIX_BITS) - 1);
     }
 
     private int commonPrefix(int from, int to, int knownEqual) {
