@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import tideline.log.LogLimits;
 import tideline.sync.CatchUpMode;
 import tideline.sync.Event;
@@ -63,6 +64,22 @@ class DepotLinkTest extends Script {
 
         assertFalse(wasReported(Event.SwitchedToCompacted.class));
         assertTrue(mean(seconds) < 0.6 * seconds.getLast(), seconds::toString);
+    }
+
+    /** Alone each would take 35 s, and even those that run get too little of the link to finish in 45. */
+    @RepeatedTest(2)
+    void aShareOfTheLinkIsNotTakenForATrainsOwnLink(RepetitionInfo repetition) {
+        storm = new Storm(fleet, Storm.TUNING);
+        trains = storm.addTrains(8, "depot-1");
+        fleet.converge();
+        storm.leave(trains);
+        storm.miss(55);
+        storm.cap("depot-1", repetition.getCurrentRepetition() == 1 ? 80 : 180);
+
+        storm.bringBack(trains, 1_000);
+        fleet.runFor(ofSeconds(60));
+
+        assertFalse(wasReported(Event.SwitchedToCompacted.class));
     }
 
     @RepeatedTest(1)

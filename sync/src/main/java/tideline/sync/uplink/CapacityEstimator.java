@@ -23,6 +23,9 @@ final class CapacityEstimator {
     /** With a total below this share of the capacity, the link has room. */
     private static final double ROOMY_SHARE = 0.8;
 
+    /** Once the link is full with this many times more transfers than at the last probe, the next comes early. */
+    private static final double DOUBTFUL_GROWTH = 6;
+
     /** A change of less than this factor is taken for noise. */
     private static final double NOISE = 1.15;
 
@@ -50,6 +53,11 @@ final class CapacityEstimator {
     private Sample fullest = new Sample(0, 1);
     private double uncrowdedRate = 1;
     private int periodsUntilProbe = PERIODS_BETWEEN_PROBES;
+
+    /** How many were running when the uncrowded rate was last put to the test. */
+    private double uncrowdedLoad = 1;
+
+    private int crowdedPeriods;
     private boolean growing;
     private boolean hasRoom;
 
@@ -63,12 +71,17 @@ final class CapacityEstimator {
         periodsUntilProbe--;
         if (sample.load() < NOISE || (hasRoom && hadRoom)) {
             uncrowdedRate = Math.max(sample.typical(), before.typical());
+            uncrowdedLoad = sample.load();
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
         } else if (hasFewer && !hasRoom && sample.typical() > NOISE * uncrowdedRate) {
             // Fewer transfers still fill the link, so fewer yet may be faster yet.
             periodsUntilProbe = 0;
         } else if (periodsUntilProbe <= -LONGEST_PROBE_PERIODS) {
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
+        } else if (crowdedPeriods >= CAPACITY_PERIODS && sample.load() > DOUBTFUL_GROWTH * uncrowdedLoad) {
+            // The first transfers of a storm may have been slow for want of data, or of a warm start.
+            uncrowdedLoad = sample.load();
+            periodsUntilProbe = 0;
         }
         // Only what two periods show counts, since a proxy or a paused peer can release its bytes in a burst.
         uncrowdedRate = Math.max(uncrowdedRate, Math.min(sample.typical(), before.typical()));
@@ -77,6 +90,7 @@ final class CapacityEstimator {
             recent.removeFirst();
         }
         fullest = recent.stream().max(Comparator.comparingDouble(Sample::total)).orElseThrow();
+        crowdedPeriods = isCrowded() ? crowdedPeriods + 1 : 0;
     }
 
     /** In bytes a second. It is less than the link's rate by what the live streams take, or if too few want to send. */
