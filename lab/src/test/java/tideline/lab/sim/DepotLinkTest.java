@@ -18,6 +18,7 @@ import tideline.sync.Event;
 import tideline.sync.State;
 import tideline.sync.Status;
 import tideline.sync.Tuning;
+import tideline.sync.host.Lane;
 
 /**
  * Twenty trains return together, each of which would take 6 s alone. The depot's link carries three or four at once, so
@@ -78,6 +79,21 @@ class DepotLinkTest extends Script {
 
         storm.bringBack(trains, 1_000);
         fleet.runFor(ofSeconds(60));
+
+        assertFalse(wasReported(Event.SwitchedToCompacted.class));
+    }
+
+    /** As when other trains upload their backlogs. The depot's stall makes every rate look low for a while. */
+    @RepeatedTest(1)
+    void connectedTrainsThatAllFallBehindAtOnceAreNotCompacted() {
+        gather(Storm.TUNING, "depot-1");
+        storm.cap("depot-1", Storm.DEPOT_RATE / 2);
+        storm.miss(15);
+        depot.slowDown(Lane.BULK, 20_000);
+        fleet.runFor(ofSeconds(15));
+        depot.slowDown(Lane.BULK, 0);
+
+        trains.forEach(this::runUntilCaughtUp);
 
         assertFalse(wasReported(Event.SwitchedToCompacted.class));
     }

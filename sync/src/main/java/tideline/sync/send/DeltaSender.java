@@ -135,7 +135,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
             reportProgress();
         } else if ((backlog || context.nowMillis() >= restUntilMillis)
                 && (!isScheduled || source.scheduler().admits(this))) {
-            if (backlog || !sendBeat()) {
+            if ((backlog && !hasBeenLive) || !sendBeat()) {
                 read(end, backlog);
             }
         }
@@ -144,6 +144,11 @@ final class DeltaSender implements Transfer, Feed.Follower {
     @Override
     public @Nullable Tag independentFrom(long logPosition) {
         return position <= logPosition && frontier.isAtOrBefore(logPosition) ? frontier.uploaded() : null;
+    }
+
+    @Override
+    public boolean lagsBehind(long logPosition) {
+        return hasBeenLive && position < logPosition;
     }
 
     @Override

@@ -28,11 +28,20 @@ public final class Feed {
 
     private static final int MOST_BEATS = 256;
 
+    /**
+     * So many times more are kept while a live stream that has fallen behind still needs them. From the log, each such
+     * stream must be packed again without its train's own writes, and a depot has not the cores for many at once.
+     */
+    private static final int MORE_FOR_LAGGARDS = 8;
+
     /** A train's stream. */
     interface Follower {
         /** The train's last upload, if none of its uploads can depend on another write from this position on. */
         @Nullable
         Tag independentFrom(long position);
+
+        /** Whether it has been live, and has since fallen behind this position. */
+        boolean lagsBehind(long position);
     }
 
     private record Joined(long next, @Nullable Beat beat) {}
@@ -142,10 +151,21 @@ public final class Feed {
     private void keep(long from, Beat beat) {
         beats.put(from, beat);
         keptBytes += beat.sizeBytes();
-        while (beats.size() > MOST_BEATS
-                || (beats.size() > 1 && keptBytes > context.log().limits().segmentBytes())) {
+        while (hasTooMany(1)
+                && (hasTooMany(MORE_FOR_LAGGARDS)
+                        || !isNeeded(beats.firstEntry().getValue()))) {
             keptBytes -= beats.pollFirstEntry().getValue().sizeBytes();
         }
+    }
+
+    private boolean hasTooMany(long times) {
+        return beats.size() > times * MOST_BEATS
+                || (beats.size() > 1
+                        && keptBytes > times * context.log().limits().segmentBytes());
+    }
+
+    private boolean isNeeded(Beat beat) {
+        return followers.stream().anyMatch(follower -> follower.lagsBehind(beat.next()));
     }
 
     private Joined join(long from, Extent log, List<Tag> independent, boolean allowsEcho) {

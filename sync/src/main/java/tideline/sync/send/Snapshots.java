@@ -1,8 +1,10 @@
 package tideline.sync.send;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
@@ -41,6 +43,7 @@ public final class Snapshots {
     private final List<Snapshot> snapshots = new ArrayList<>();
     private final List<SnapshotSender> choosing = new ArrayList<>();
     private final List<SnapshotSender> waiting = new ArrayList<>();
+    private final Queue<Runnable> estimates = new ArrayDeque<>();
     private boolean starting;
     private boolean diskIsFull;
 
@@ -86,11 +89,23 @@ public final class Snapshots {
         return !diskIsFull && depots.allKnowOfCompacting();
     }
 
-    /** What a snapshot would cost for a peer that holds this. */
+    /** What a snapshot would cost for a peer that holds this. One at a time, since each takes a thread from the senders. */
     void estimate(Coverage held, Consumer<SnapshotChooser.Choice> then) {
-        ClockMap base = context.store().applied().meet(held);
-        boolean mayCompact = mayCompact();
-        context.loop().offload(Lane.BULK, () -> mayCompact ? chooser.estimate(base) : SnapshotChooser.NEVER, then);
+        estimates.add(() -> {
+            ClockMap base = context.store().applied().meet(held);
+            boolean mayCompact = mayCompact();
+            context.loop()
+                    .offload(Lane.BULK, () -> mayCompact ? chooser.estimate(base) : SnapshotChooser.NEVER, choice -> {
+                        estimates.remove();
+                        if (!estimates.isEmpty()) {
+                            estimates.element().run();
+                        }
+                        then.accept(choice);
+                    });
+        });
+        if (estimates.size() == 1) {
+            estimates.element().run();
+        }
     }
 
     /** Scans go one at a time, so this is true only if the peer can share one, or if no other is wanted. */

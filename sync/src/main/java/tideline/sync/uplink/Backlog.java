@@ -95,7 +95,7 @@ final class Backlog {
     }
 
     void weighAgainst(double bestBytesPerSecond) {
-        double least = wasHeldBack ? weight : WEIGHT_KEPT * weight;
+        double least = wasHeldBack || sender.isReading() ? weight : WEIGHT_KEPT * weight;
         weight = Math.clamp(bytesPerSecond / Math.max(1, WHOLE_FROM * bestBytesPerSecond), least, 1);
     }
 

@@ -109,7 +109,7 @@ final class CapacityEstimator {
     }
 
     /** How many transfers just fill the link. */
-    double filling() {
+    private double filling() {
         // A moment in which every peer stalls must not pass for a reason to let them all in.
         return Math.min(capacity() / uncrowdedRate, Math.max(1, GAIN * fullest.load()));
     }
@@ -119,21 +119,20 @@ final class CapacityEstimator {
         return last().load() >= NOISE && NOISE * last().typical() < uncrowdedRate;
     }
 
-    /** A full link is shared equally, so one that is far below the others is held back by something of its own. */
-    boolean isSlowByItself(double bytesPerSecond) {
-        return 2 * bytesPerSecond < last().typical();
+    double typicalRate() {
+        return last().typical();
     }
 
     /** Whether one transfer might take the whole link if it were alone, for all that is known. */
     boolean mayOneFillIt() {
-        return isProbing() || (isCrowded() && capacity() < 2 * uncrowdedRate);
+        return isProbing() || capacity() < 2 * uncrowdedRate;
     }
 
     private Sample last() {
         return recent.isEmpty() ? fullest : recent.getLast();
     }
 
-    private boolean isProbing() {
+    boolean isProbing() {
         return periodsUntilProbe <= 0;
     }
 }

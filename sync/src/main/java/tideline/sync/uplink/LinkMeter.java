@@ -8,8 +8,20 @@ import java.util.function.LongSupplier;
 
 /** Measures what crosses a depot's link, period by period, and says from that how much more it has room for. */
 final class LinkMeter {
-    /** While urgent streams carry most of the bytes, two backlogs run beside them, and one more for so many of them. */
-    private static final int URGENT_TO_A_BACKLOG = 16;
+    /** So many urgent streams may be filling the link among themselves, which nothing can be stopped to find out. */
+    private static final int URGENT_CROWD = 4;
+
+    /** While such a crowd carries most of the bytes, a few backlogs run beside it, or one for so many of its streams. */
+    private static final int URGENT_TO_A_BACKLOG = 6;
+
+    /** TCP shares a full link unevenly, but one that gets this many times less than its share has a limit of its own. */
+    private static final double FAR_BELOW = 4;
+
+    /** A peer's own measure of its rate reaches back about this far. */
+    private static final long DOUBT_MILLIS = 10_000;
+
+    /** From one period to the next, which halves a peak in about half a minute. */
+    private static final double PEAK_KEPT = 0.99;
 
     private final LongSupplier sentBytes;
 
@@ -24,6 +36,13 @@ final class LinkMeter {
     private long sentBytesPerSecond;
     private double urgentBytesPerSecond;
     private int urgentStreams;
+
+    /** These outlast a spell in which the depot itself is short of cores, and everything seems slow. */
+    private double peakSentRate;
+
+    private double peakUncrowdedRate;
+    private long crowdedUntilMillis = Long.MIN_VALUE;
+    private long urgentCrowdUntilMillis = Long.MIN_VALUE;
 
     LinkMeter(LongSupplier sentBytes, long nowMillis) {
         this.sentBytes = sentBytes;
@@ -52,20 +71,25 @@ final class LinkMeter {
 
         List<Backlog> urgent = all.stream().filter(Backlog::isUrgent).toList();
         urgentStreams = urgent.size();
-        urgentBytesPerSecond =
-                urgent.stream().mapToDouble(Backlog::bytesPerSecond).sum();
+        double latest = urgent.stream().mapToDouble(Backlog::bytesPerSecond).sum();
+        urgentBytesPerSecond = urgent.isEmpty() ? 0 : Math.max(latest, (2 * urgentBytesPerSecond + latest) / 3);
         estimateFrom(all.stream().filter(backlog -> !backlog.isUrgent()).toList());
+
+        peakSentRate = Math.max(PEAK_KEPT * peakSentRate, (double) sentBytesPerSecond);
+        peakUncrowdedRate = Math.max(PEAK_KEPT * peakUncrowdedRate, backlogs.uncrowdedRate());
+        if (scheduled.size() > 1 && backlogs.isCrowded()) {
+            crowdedUntilMillis = nowMillis + DOUBT_MILLIS;
+        }
+        if (urgentStreams >= URGENT_CROWD) {
+            urgentCrowdUntilMillis = nowMillis + DOUBT_MILLIS;
+        }
     }
 
     /** How many whole transfers should run beside the urgent streams. */
     int room() {
-        if (urgentFillsLink()) {
-            return Math.min(backlogs.transfers(), 2 + urgentStreams / URGENT_TO_A_BACKLOG);
-        }
-        // A surplus would be taken from the urgent streams.
-        boolean crowdsUrgent = backlogs.isCrowded() && !backlogs.isSlowByItself(urgentBytesPerSecond);
-        return crowdsUrgent
-                ? Math.clamp(Math.round(backlogs.filling()), 1, backlogs.transfers())
+        boolean urgentFillsLink = urgentStreams >= URGENT_CROWD && urgentBytesPerSecond > backlogs.capacity();
+        return urgentFillsLink
+                ? Math.min(backlogs.transfers(), Math.max(URGENT_CROWD, urgentStreams / URGENT_TO_A_BACKLOG))
                 : backlogs.transfers();
     }
 
@@ -75,13 +99,14 @@ final class LinkMeter {
      * @param measured the rate that it gets, in bytes a second
      */
     double ownRate(double measured) {
-        if (backlogs.isSlowByItself(measured)) {
+        if (periodStartMillis < urgentCrowdUntilMillis) {
+            return Math.max(measured, peakSentRate);
+        }
+        boolean isInDoubt = periodStartMillis < crowdedUntilMillis || backlogs.isProbing();
+        if (!isInDoubt || FAR_BELOW * measured < backlogs.typicalRate()) {
             return measured;
         }
-        if (urgentFillsLink() || backlogs.mayOneFillIt()) {
-            return Math.max(measured, Math.max(capacity(), (double) sentBytesPerSecond));
-        }
-        return backlogs.isCrowded() ? Math.max(measured, backlogs.uncrowdedRate()) : measured;
+        return Math.max(measured, backlogs.mayOneFillIt() ? peakSentRate : peakUncrowdedRate);
     }
 
     double uncrowdedRate() {
@@ -90,10 +115,6 @@ final class LinkMeter {
 
     long millisToCarry(double bytes) {
         return capacity() == 0 ? 0 : (long) (1000 * bytes / capacity());
-    }
-
-    boolean urgentFillsLink() {
-        return urgentBytesPerSecond > backlogs.capacity();
     }
 
     /** Of everything, over the last few periods. */

@@ -116,13 +116,13 @@ public final class Scheduler {
                 .ifPresent(backlog -> backlog.inviteToLookElsewhere(nowMillis));
     }
 
-    /** How long a train that came now would wait. Until some do wait, the link may carry far more than it has shown. */
+    /** How long a train that came now would wait. Until some do wait, only the urgent are in its way. */
     public long newcomersWaitMillis() {
-        boolean isFull = link.urgentFillsLink() || !ranked.stream().allMatch(Backlog::isRunning);
-        return isFull
-                ? link.millisToCarry(
-                        ranked.stream().mapToDouble(Backlog::bytesInTheWay).sum())
-                : 0;
+        boolean hasQueue = !ranked.stream().allMatch(Backlog::isRunning);
+        return link.millisToCarry(ranked.stream()
+                .filter(backlog -> hasQueue || backlog.isUrgent())
+                .mapToDouble(Backlog::bytesInTheWay)
+                .sum());
     }
 
     /**
