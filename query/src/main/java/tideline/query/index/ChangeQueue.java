@@ -28,16 +28,23 @@ final class ChangeQueue {
     /** @param staged what the index made of the snapshot's rows */
     record Install(long step, ClockMap map, StagedIndex staged) implements Change {}
 
-    /** A step of which the index knows nothing. */
-    record Gap(long step, long highestStamp) implements Change {}
+    /**
+     * A step of which the index knows nothing.
+     *
+     * @param isOverflow whether the queue was full. Otherwise it is a snapshot that the index did not follow
+     */
+    record Gap(long step, long highestStamp, boolean isOverflow) implements Change {}
 
     private final Indexer indexer;
+    private final IndexSpace space;
     private final Queue<Change> arrived = new ConcurrentLinkedQueue<>();
     private final Queue<Change> sifted = new ArrayDeque<>();
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong rows = new AtomicLong();
+    private long siftedBytes;
 
-    ChangeQueue(Indexer indexer) {
+    ChangeQueue(Indexer indexer, IndexSpace space) {
+        this.space = space;
         this.indexer = indexer;
     }
 
@@ -50,14 +57,14 @@ final class ChangeQueue {
     }
 
     /** Never waits. An index that is so far behind loses track instead, and is built again. */
-    void offerWrites(Step step, List<Run> runs, long maxHeapBytes) {
+    void offerWrites(Step step, List<Run> runs) {
         List<Run> relevant =
                 runs.stream().filter(run -> run.bytesIn(indexer.keys()) > 0).toList();
         if (relevant.isEmpty()) {
             return;
         }
-        if (heapBytes() > maxHeapBytes) {
-            arrived.add(new Gap(step.number(), step.highestStamp()));
+        if (heapBytes() > space.maxQueueBytes()) {
+            arrived.add(new Gap(step.number(), step.highestStamp(), true));
         } else {
             count(relevant, 1);
             arrived.add(new Writes(step.number(), relevant));
@@ -67,15 +74,17 @@ final class ChangeQueue {
     void offerInstall(Step step, @Nullable StagedIndex staged) {
         arrived.add(
                 staged == null
-                        ? new Gap(step.number(), step.highestStamp())
+                        ? new Gap(step.number(), step.highestStamp(), false)
                         : new Install(step.number(), step.map(), staged));
     }
 
+    /** As far as there is room. */
     synchronized void sift() {
-        for (Change change = arrived.poll(); change != null; change = arrived.poll()) {
+        long maxBytes = space.maxSiftedBytes();
+        while (siftedBytes < maxBytes && arrived.poll() instanceof Change change) {
             if (change instanceof Writes(long step, List<Run> runs)) {
                 List<Run> kept = sift(runs);
-                count(kept, 1);
+                siftedBytes += count(kept, 1);
                 count(runs, -1);
                 if (!kept.isEmpty()) {
                     sifted.add(new Writes(step, kept));
@@ -100,23 +109,27 @@ final class ChangeQueue {
         indexer.noteUnseenWrites(highestStamp);
     }
 
-    /** Sifted, and in order. */
+    /** The next few, sifted and in order. None, once all have been taken. */
     synchronized List<Change> takeThrough(long step) {
         sift();
         List<Change> taken = new ArrayList<>();
         while (sifted.peek() instanceof Change change && change.step() <= step) {
             taken.add(sifted.remove());
             if (change instanceof Writes writes) {
-                count(writes.runs(), -1);
+                siftedBytes += count(writes.runs(), -1);
             }
         }
         return taken;
     }
 
-    private void count(List<Run> runs, int sign) {
+    /** Returns the change in bytes. */
+    private long count(List<Run> runs, int sign) {
+        long bytes = 0;
         for (Run run : runs) {
-            heapBytes.addAndGet(sign * (run.sizeBytes() + RUN_OVERHEAD_BYTES));
+            bytes += sign * (run.sizeBytes() + RUN_OVERHEAD_BYTES);
             rows.addAndGet(sign * (long) run.size());
         }
+        heapBytes.addAndGet(bytes);
+        return bytes;
     }
 }

@@ -10,6 +10,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Horizon;
 import tideline.clock.Lineage;
+import tideline.query.segment.IndexFailure;
 import tideline.query.segment.Levels;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
@@ -43,7 +44,7 @@ final class Index {
     /** From when a snapshot begins until its install has left the queue. */
     private volatile @Nullable StagedIndex staged;
 
-    private boolean isDiscarded;
+    private volatile boolean isRetired;
 
     Index(Indexer indexer, SegmentFolder folder, IndexSpace space, Lineage lineage, Lock lock) {
         this.indexer = indexer;
@@ -51,7 +52,7 @@ final class Index {
         this.space = space;
         this.lineage = lineage;
         this.lock = lock;
-        this.changes = new ChangeQueue(indexer);
+        this.changes = new ChangeQueue(indexer, space);
         this.state = new IndexState(folder.hold(Levels.EMPTY), List.of(indexer.keys()), ClockMap.EMPTY);
     }
 
@@ -152,15 +153,20 @@ final class Index {
         });
     }
 
-    /** As {@link #forget}, for good. */
-    void discard() {
-        locked(() -> {
-            isDiscarded = true;
-            forget();
-        });
+    /** Call it before the queue is fed its last step. The index is unbuilt at every later view. Never waits. */
+    void retire() {
+        isRetired = true;
+    }
+
+    boolean isRetired() {
+        return isRetired;
     }
 
     private void catchUpWith(View view) {
+        if (isRetired) {
+            // The view may show steps that the queue was never offered.
+            forget();
+        }
         try {
             takeStepsThrough(view.step());
         } catch (RuntimeException e) {
@@ -178,8 +184,14 @@ final class Index {
                 forget();
             }
         }
+        for (var next = changes.takeThrough(step); !next.isEmpty(); next = changes.takeThrough(step)) {
+            take(next);
+        }
+    }
+
+    private void take(List<ChangeQueue.Change> steps) {
         List<Run> batch = new ArrayList<>();
-        for (ChangeQueue.Change change : changes.takeThrough(step)) {
+        for (ChangeQueue.Change change : steps) {
             switch (change) {
                 case ChangeQueue.Writes writes -> batch.addAll(writes.runs());
                 case ChangeQueue.Install install -> {
@@ -187,6 +199,9 @@ final class Index {
                     batch.clear();
                     install(install.staged(), install.map());
                 }
+                case ChangeQueue.Gap gap
+                when gap.isOverflow() && hasBegun() ->
+                    throw new IndexFailure("it has fallen too far behind the writes");
                 case ChangeQueue.Gap _ -> forget();
             }
         }
@@ -194,7 +209,7 @@ final class Index {
     }
 
     private void join(List<Run> runs) {
-        if (runs.isEmpty() || state.unbuilt().contains(indexer.keys())) {
+        if (runs.isEmpty() || !hasBegun()) {
             return;
         }
         var known = new Horizon(new Coverage(lineage, state.map()));
@@ -211,6 +226,11 @@ final class Index {
             maker.finish();
             moveTo(state.levels().with(edit), state.unbuilt(), state.map());
         }
+    }
+
+    /** Whether any part of it is built. */
+    private boolean hasBegun() {
+        return !state.unbuilt().contains(indexer.keys());
     }
 
     private void install(StagedIndex snapshot, ClockMap map) {
@@ -233,7 +253,7 @@ final class Index {
 
     private void moveTo(Levels levels, List<KeyRange> unbuilt, ClockMap map) {
         IndexState before = state;
-        state = isDiscarded
+        state = isRetired
                 ? new IndexState(folder.hold(Levels.EMPTY), List.of(indexer.keys()), map)
                 : new IndexState(folder.hold(levels), unbuilt, map);
         before.close();

@@ -19,7 +19,10 @@ record IndexBuilder(RocksStore store, Workers workers, IndexSpace space) {
 
     private static final int PIECES_A_THREAD = Thresholds.of(4, 1);
 
-    void buildSlice(Index index) {
+    private static final int ROWS_BETWEEN_CHORES = Thresholds.of(1 << 14, 8);
+
+    /** @param chore is run every few milliseconds, on any of the threads */
+    void buildSlice(Index index, Runnable chore) {
         index.whileLevel(store::rows, view -> {
             List<KeyRange> pieces = split(index.state().unbuilt(), view);
             List<KeyRange> slice = pieces.subList(0, Math.min(pieces.size(), PIECES_A_THREAD * workers.count()));
@@ -27,7 +30,11 @@ record IndexBuilder(RocksStore store, Workers workers, IndexSpace space) {
                 slice.forEach(piece -> edit.killAll(index.state().levels(), piece));
                 workers.forEach(slice, piece -> {
                     try (var own = new LevelsEdit(index.folder())) {
-                        build(piece, view, index.indexer().rowMaker(own, space.builderBytes(workers.count())));
+                        build(
+                                piece,
+                                view,
+                                index.indexer().rowMaker(own, space.soleBuilderBytes(workers.count())),
+                                chore);
                         edit.take(own);
                     }
                 });
@@ -36,9 +43,12 @@ record IndexBuilder(RocksStore store, Workers workers, IndexSpace space) {
         });
     }
 
-    private static void build(KeyRange piece, RowSource view, Indexer.RowMaker maker) {
+    private static void build(KeyRange piece, RowSource view, Indexer.RowMaker maker, Runnable chore) {
         view.readFrom(piece.from(), rows -> {
-            while (rows.next() && piece.reaches(rows)) {
+            for (int count = 0; rows.next() && piece.reaches(rows); count++) {
+                if (count % ROWS_BETWEEN_CHORES == 0) {
+                    chore.run();
+                }
                 maker.addRecord(rows);
             }
             return piece;

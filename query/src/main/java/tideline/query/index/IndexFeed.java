@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.store.StoreListener;
 import tideline.store.run.KeyRange;
@@ -14,16 +13,18 @@ import tideline.store.run.Run;
 final class IndexFeed implements StoreListener {
     private static final KeyRange DEFINITIONS = KeyRange.ofCollection(IndexDefinition.COLLECTION);
 
-    private final Supplier<Collection<IndexKeeper>> keepers;
-    private final IndexSpace space;
     private final Runnable wake;
     private final AtomicBoolean definitionsChanged = new AtomicBoolean();
+    private volatile List<IndexKeeper> keepers = List.of();
     private volatile boolean isStagingInstalled;
 
-    IndexFeed(Supplier<Collection<IndexKeeper>> keepers, IndexSpace space, Runnable wake) {
-        this.keepers = keepers;
-        this.space = space;
+    IndexFeed(Runnable wake) {
         this.wake = wake;
+    }
+
+    /** A step that is under way may miss them. */
+    void feedOnly(Collection<IndexKeeper> wanted) {
+        keepers = List.copyOf(wanted);
     }
 
     /** Whether they may have changed since the last call. */
@@ -33,8 +34,8 @@ final class IndexFeed implements StoreListener {
 
     @Override
     public void beforeWrites(Step step, List<Run> runs) {
-        for (IndexKeeper keeper : keepers.get()) {
-            keeper.index().changes().offerWrites(step, runs, space.maxQueueBytes());
+        for (IndexKeeper keeper : keepers) {
+            keeper.index().changes().offerWrites(step, runs);
         }
     }
 
@@ -44,7 +45,7 @@ final class IndexFeed implements StoreListener {
         if (hasWork) {
             definitionsChanged.set(true);
         }
-        for (IndexKeeper keeper : keepers.get()) {
+        for (IndexKeeper keeper : keepers) {
             if (areRemote) {
                 keeper.keepUpWithBacklog();
             }
@@ -58,7 +59,7 @@ final class IndexFeed implements StoreListener {
     @Override
     public void beginStaging(int threads) {
         isStagingInstalled = false;
-        keepers.get().forEach(keeper -> keeper.beginStaging(threads));
+        keepers.forEach(keeper -> keeper.beginStaging(threads));
     }
 
     @Override
@@ -74,15 +75,13 @@ final class IndexFeed implements StoreListener {
     @Override
     public void beforeInstall(Step step) {
         isStagingInstalled = true;
-        keepers.get()
-                .forEach(keeper -> keeper.index()
-                        .changes()
-                        .offerInstall(step, keeper.index().staged()));
+        keepers.forEach(keeper ->
+                keeper.index().changes().offerInstall(step, keeper.index().staged()));
     }
 
     @Override
     public void afterInstall() {
-        keepers.get().forEach(IndexKeeper::noteInstall);
+        keepers.forEach(IndexKeeper::noteInstall);
         definitionsChanged.set(true);
         wake.run();
     }
@@ -95,6 +94,6 @@ final class IndexFeed implements StoreListener {
     }
 
     private Stream<StagedIndex> staged() {
-        return keepers.get().stream().map(keeper -> keeper.index().staged()).filter(Objects::nonNull);
+        return keepers.stream().map(keeper -> keeper.index().staged()).filter(Objects::nonNull);
     }
 }

@@ -54,8 +54,6 @@ final class IndexKeeper {
     /** What it took of the disk when it last had to give that up. */
     private volatile long neededBytes;
 
-    private volatile boolean isDiscarded;
-
     IndexKeeper(Index index, IndexSpace space, RocksStore store, Log log, StoreHost host) {
         this.index = index;
         this.checkpoint = new IndexCheckpoint(index.folder());
@@ -87,7 +85,7 @@ final class IndexKeeper {
     /** Whether it is unbuilt, and waits for room or for a failure to pass. */
     boolean isPaused() {
         return !index.state().isBuilt()
-                && (isDiscarded || pausedUntilNanos - host.nanoTime() > 0 || !space.hasRoom(neededBytes, 0));
+                && (index.isRetired() || pausedUntilNanos - host.nanoTime() > 0 || !space.isLeftFor(neededBytes, 0));
     }
 
     void noteWanted() {
@@ -127,9 +125,9 @@ final class IndexKeeper {
         });
     }
 
-    void buildSlice(IndexBuilder builder) {
+    void buildSlice(IndexBuilder builder, Runnable chore) {
         attempt(() -> {
-            builder.buildSlice(index);
+            builder.buildSlice(index, chore);
             if (index.state().isBuilt()) {
                 nextPauseNanos = FIRST_PAUSE_NANOS;
                 neededBytes = 0;
@@ -184,11 +182,9 @@ final class IndexKeeper {
         }
     }
 
-    /** For an index that is no longer defined. Queries that are reading it go on. */
+    /** For an index that has been {@linkplain Index#retire retired}. Queries that are reading it go on. */
     void discard() {
-        isDiscarded = true;
-        index.discard();
-        checkpoint.drop();
+        forget();
         index.folder().path().toFile().delete();
         space.forget(index.folder());
     }

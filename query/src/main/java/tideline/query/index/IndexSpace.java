@@ -12,7 +12,7 @@ import tideline.record.Thresholds;
  * Divides the indexes' shares of the heap and the disk. Their segments come first. Half of the heap that is left is for
  * the changes that wait, and half for making segments. Thread-safe.
  */
-final class IndexSpace {
+final class IndexSpace implements SegmentFolder.Room {
     /** A query may have to join a whole batch, which at this size takes about a third of a second. */
     private static final long MAX_BATCH_BYTES = Thresholds.of(32 << 20, 2 << 10);
 
@@ -28,7 +28,7 @@ final class IndexSpace {
     }
 
     SegmentFolder open(Path path, long firstNumber) {
-        var folder = new SegmentFolder(path, firstNumber, this::hasRoom);
+        var folder = new SegmentFolder(path, firstNumber, this);
         folders.add(folder);
         return folder;
     }
@@ -37,9 +37,15 @@ final class IndexSpace {
         folders.remove(folder);
     }
 
-    boolean hasRoom(long moreDiskBytes, long moreHeapBytes) {
+    @Override
+    public boolean isLeftFor(long moreDiskBytes, long moreHeapBytes) {
         return segmentHeapBytes() + moreHeapBytes <= heapShareBytes / 8 * 7
                 && (moreDiskBytes == 0 || disk.hasRoom(DiskShare.INDEXES, diskBytes(), moreDiskBytes));
+    }
+
+    @Override
+    public boolean isAmpleFor(long moreHeapBytes) {
+        return segmentHeapBytes() + moreHeapBytes <= heapShareBytes / 4;
     }
 
     long diskBytes() {
@@ -51,14 +57,24 @@ final class IndexSpace {
         return Math.min(MAX_BATCH_BYTES, Math.max(LEAST_BYTES, spareHeapBytes() / 2 / 3 / Math.max(1, folders.size())));
     }
 
-    /** Beyond this an index's queue takes no more. Until they are sifted, its runs are the store's own memory too. */
+    /** A queue is sifted no further than this, since what has been sifted is the index's own copy. */
+    long maxSiftedBytes() {
+        return 2 * batchBytes();
+    }
+
+    /** Beyond this an index's queue takes no more. Its unsifted runs are shared with the store and the other queues. */
     long maxQueueBytes() {
         return Math.max(heapShareBytes / 2, 4 * batchBytes());
     }
 
     /** For each of so many threads that make segments for every index at once. */
     long builderBytes(int threads) {
-        return Math.max(LEAST_BYTES, spareHeapBytes() / 2 / threads / Math.max(1, folders.size()));
+        return soleBuilderBytes(threads * Math.max(1, folders.size()));
+    }
+
+    /** For each of so many threads that make segments for one index. */
+    long soleBuilderBytes(int threads) {
+        return Math.max(LEAST_BYTES, spareHeapBytes() / 2 / threads);
     }
 
     private long spareHeapBytes() {

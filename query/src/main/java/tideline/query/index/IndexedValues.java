@@ -10,6 +10,7 @@ import tideline.clock.ByteWriter;
 import tideline.query.Collation;
 import tideline.query.FieldPath;
 import tideline.query.Value;
+import tideline.record.Thresholds;
 import tideline.record.merge.SubsetState;
 
 /**
@@ -18,11 +19,14 @@ import tideline.record.merge.SubsetState;
  * <pre>
  * a short scalar   its key, as {@link Collation} writes it
  * anything else    IRREGULAR | the key of each scalar that it is equal to or has as an element, cut short if long
- * too many         UNLISTED
+ * too many         UNLISTED, as is anything within a very large array or object
  * </pre>
  */
 final class IndexedValues implements SubsetState.ValueKeeper {
     private static final int MAX_SCALARS = 256;
+
+    /** Parsed, an array or an object can take thirty times the size of its text, and every worker may have one. */
+    private static final int MAX_PARSED_BYTES = Thresholds.of(64 << 10, 40);
 
     private final List<FieldPath> paths;
     private final ByteWriter bytes = new ByteWriter();
@@ -44,7 +48,9 @@ final class IndexedValues implements SubsetState.ValueKeeper {
         boolean isShortScalar = path.names().size() == 1
                 && to - from < IndexEntry.MAX_VALUE_BYTES
                 && Collation.tryWrite(json, from, to, bytes);
-        if (!isShortScalar) {
+        if (to - from > MAX_PARSED_BYTES && (json[from] == '[' || json[from] == '{')) {
+            bytes.oneByte(IndexEntry.UNLISTED);
+        } else if (!isShortScalar) {
             write(path.valuesIn(Arrays.copyOfRange(json, from, to)));
         }
         return endValue();

@@ -67,7 +67,7 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
         builder = new IndexBuilder(store, workers, space);
         defining = host.newLock();
         task = new BackgroundTask(host, "indexes", this::work);
-        feed = new IndexFeed(() -> keepers.values(), space, task::request);
+        feed = new IndexFeed(task::request);
         areConflictsWanted = Files.exists(folder.resolve(CONFLICTS));
         refresh();
         deleteFoldersOtherThan(keepers.keySet());
@@ -111,17 +111,19 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
     void refresh() {
         defining.lock();
         try {
+            List<IndexDefinition> defined;
             try (View view = store.view()) {
-                definitions = IndexDefinition.readAll(view);
+                defined = IndexDefinition.readAll(view);
             }
             Map<String, Indexer> wanted = new LinkedHashMap<>();
-            definitions.stream()
+            defined.stream()
                     .filter(definition -> !definition.columns().isEmpty())
                     .forEach(definition -> wanted.put(definition.folderName(), new FieldIndexer(definition)));
             if (areConflictsWanted) {
                 wanted.put(CONFLICTS, new ConflictIndexer());
             }
             keepOnly(wanted);
+            definitions = defined;
         } finally {
             defining.unlock();
         }
@@ -150,15 +152,21 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
         Map<String, IndexKeeper> after = new LinkedHashMap<>();
         wanted.forEach((name, indexer) ->
                 after.put(name, before.get(name) instanceof IndexKeeper kept ? kept : newKeeper(name, indexer)));
-        keepers = after;
-        // This waits for any step that has missed the new indexes, so their first views will show it.
+        List<IndexKeeper> unwanted = before.values().stream()
+                .filter(keeper -> !after.containsValue(keeper))
+                .toList();
+        unwanted.forEach(keeper -> keeper.index().retire());
+        feed.feedOnly(after.values());
+        // This waits for any step that has missed the new indexes. Only then may they be built, from views that show
+        // it.
         store.listen(feed);
         try (View view = store.view()) {
             after.values().stream()
                     .filter(keeper -> !before.containsValue(keeper))
                     .forEach(keeper -> keeper.index().changes().noteUnseenWrites(view.highestStamp()));
         }
-        before.values().stream().filter(keeper -> !after.containsValue(keeper)).forEach(dropped::add);
+        keepers = after;
+        dropped.addAll(unwanted);
     }
 
     private IndexKeeper newKeeper(String name, Indexer indexer) {
@@ -190,7 +198,9 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
                 .filter(keeper -> !keeper.index().state().isBuilt() && !keeper.isPaused())
                 .filter(keeper -> !store.isTakingBacklog() || keeper.isLatelyWanted())
                 .min(Comparator.comparingLong(IndexKeeper::unwantedNanos));
-        next.ifPresent(keeper -> keeper.buildSlice(builder));
+        // A slice's worth of heavy writes would overflow the queues, were they left unsifted.
+        Runnable sift = () -> all.forEach(keeper -> keeper.index().changes().sift());
+        next.ifPresent(keeper -> keeper.buildSlice(builder, sift));
         return next.isPresent();
     }
 

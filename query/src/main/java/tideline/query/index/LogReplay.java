@@ -11,6 +11,7 @@ import tideline.clock.Lineage;
 import tideline.log.Extent;
 import tideline.log.Log;
 import tideline.log.Read;
+import tideline.record.block.Block;
 import tideline.store.run.Fold;
 import tideline.store.run.Run;
 
@@ -46,18 +47,21 @@ record LogReplay(Log log, Coverage saved, long end) {
             if (!(log.read(position, end, saved, READ_BYTES) instanceof Read.Found(var blocks, long next))) {
                 return false;
             }
-            for (Run run : sift.apply(
-                    blocks.stream().map(block -> Fold.blocks(List.of(block))).toList())) {
-                batch.add(run);
-                gatheredBytes += run.sizeBytes();
+            // One at a time, since a read is measured as it is packed, and may unpack to a thousand times that.
+            for (Block block : blocks) {
+                for (Run run : sift.apply(List.of(Fold.blocks(List.of(block))))) {
+                    batch.add(run);
+                    gatheredBytes += run.sizeBytes();
+                }
+                if (gatheredBytes >= batchBytes) {
+                    join.accept(batch);
+                    batch.clear();
+                    gatheredBytes = 0;
+                }
             }
             position = next;
-            if (gatheredBytes >= batchBytes || position >= end) {
-                join.accept(batch);
-                batch.clear();
-                gatheredBytes = 0;
-            }
         }
+        join.accept(batch);
         return true;
     }
 }

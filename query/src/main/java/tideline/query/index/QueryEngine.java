@@ -41,7 +41,11 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Nothing may be writing to the store yet. */
     public QueryEngine(Path folder, RocksStore store, Log log, Lineage lineage, DiskBudget disk) {
-        indexes = new Indexes(folder, store, log, lineage, new IndexSpace(HeapShare.INDEXES.bytes(), disk));
+        this(folder, store, log, lineage, disk, HeapShare.INDEXES.bytes());
+    }
+
+    QueryEngine(Path folder, RocksStore store, Log log, Lineage lineage, DiskBudget disk, long heapBytes) {
+        indexes = new Indexes(folder, store, log, lineage, new IndexSpace(heapBytes, disk));
         disk.register(indexes);
     }
 

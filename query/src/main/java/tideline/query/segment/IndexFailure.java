@@ -1,10 +1,10 @@
 package tideline.query.segment;
 
-/** An index's files are damaged, or cannot be written. The index is then built again, and nothing else is harmed. */
+/** An index is damaged, or lacks room, or has lost track of the store. It is then built again, and nothing else is harmed. */
 public final class IndexFailure extends RuntimeException {
     private final boolean isDamage;
 
-    IndexFailure(String message) {
+    public IndexFailure(String message) {
         super(message);
         isDamage = false;
     }

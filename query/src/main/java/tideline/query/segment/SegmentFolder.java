@@ -34,6 +34,11 @@ public final class SegmentFolder implements AutoCloseable {
     /** Whether the indexes together may grow by so much. */
     public interface Room {
         boolean isLeftFor(long diskBytes, long heapBytes);
+
+        /** Whether the heap is so empty that a small segment may stay there, and be spared a file. */
+        default boolean isAmpleFor(long heapBytes) {
+            return isLeftFor(0, heapBytes);
+        }
     }
 
     private static final class Usage {
@@ -126,7 +131,7 @@ public final class SegmentFolder implements AutoCloseable {
     /** The caller is its one user. */
     IndexSegment add(ByteWriter contents) {
         long number = nextNumber.getAndIncrement();
-        if (contents.size() < LEAST_MAPPED_BYTES) {
+        if (contents.size() < LEAST_MAPPED_BYTES && room.isAmpleFor(contents.size())) {
             return register(new IndexSegment(number, MemorySegment.ofArray(contents.toBytes())), null);
         }
         write(number, ByteBuffer.wrap(contents.buffer(), 0, contents.size()));

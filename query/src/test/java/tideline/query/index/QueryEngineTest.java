@@ -5,12 +5,25 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -20,11 +33,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.budget.DiskBudget;
 import tideline.clock.Clock;
+import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.log.memory.MemoryDisk;
+import tideline.query.FieldPath;
 import tideline.query.Query;
 import tideline.query.Search;
 import tideline.query.ViewSource;
@@ -38,8 +53,13 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.store.Budget;
 import tideline.store.RocksStore;
+import tideline.store.StoreListener;
 import tideline.store.View;
+import tideline.store.run.Run;
+import tideline.store.work.SystemHost;
+import tideline.store.work.Workers;
 
 /** An index on a real store, large enough to need files, on a disk whose free space the test decides. */
 @Timeout(120)
@@ -54,6 +74,7 @@ class QueryEngineTest {
     private final Lineage lineage = new Lineage();
     private final AtomicLong freeBytes = new AtomicLong(PLENTY);
     private final DiskBudget disk = new DiskBudget(PLENTY, freeBytes::get);
+    private final Host host = new Host();
     private Log log;
     private RocksStore store;
     private QueryEngine engine;
@@ -66,7 +87,7 @@ class QueryEngineTest {
     void open() {
         log = Log.open(new MemoryDisk(), lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
         lineage.add(new Clock(1, "depot", List.of()));
-        store = RocksStore.open(dir.resolve("store"), lineage);
+        store = new RocksStore(dir.resolve("store"), lineage, new Budget(48 << 20, 256 << 20, 4 << 20), host);
         engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
         write(IntStream.range(0, RECORDS).mapToObj(id -> put("" + id, id % 10)).toList());
     }
@@ -126,25 +147,158 @@ class QueryEngineTest {
         assertEquals(BY_INDEX, ask());
     }
 
+    @Test
+    void anIndexThatIsDroppedAsAQueryBeginsDoesNotAnswerIt() {
+        define();
+        ask();
+        var answer = askOvertakenBy(() -> {
+            write(List.of(
+                    new Edit(Op.DELETE, Merge.LATEST, IndexDefinition.keyOf("c", "by-line"), List.of(), List.of())));
+            engine.refreshIndexes();
+            write(List.of(put("new", 7)));
+        });
+        assertEquals(BY_SCAN.found() + 1, answer.found());
+    }
+
+    @Test
+    void aNewIndexHasTheWriteThatWasUnderWayWhenItBegan() throws Exception {
+        var isUnderWay = new Semaphore(0);
+        var mayEnd = new Semaphore(0);
+        store.listen(StoreListener.NONE);
+        write(List.of(definition("by-line")));
+        store.listen(new StoreListener() {
+            @Override
+            public void beforeWrites(Step step, List<Run> runs) {
+                isUnderWay.release();
+                mayEnd.acquireUninterruptibly();
+            }
+        });
+        Thread writer = Thread.ofPlatform().start(() -> write(List.of(put("new", 7))));
+        isUnderWay.acquire();
+        Thread definer = Thread.ofPlatform().start(engine::refreshIndexes);
+        while (definer.getState() != Thread.State.BLOCKED) {
+            Thread.sleep(1);
+        }
+        ask();
+        mayEnd.release();
+        writer.join();
+        definer.join();
+        assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+    }
+
+    @Test
+    void sixteenIndexesAreBuiltOnASmallHeap() throws Exception {
+        reopenWith(4 << 20);
+        write(IntStream.range(0, 16).mapToObj(i -> definition("i" + i)).toList());
+        while (phases().contains(Phase.BUILDING)) {
+            Thread.sleep(20);
+        }
+        assertEquals(Collections.nCopies(16, Phase.READY), phases());
+    }
+
+    @Test
+    void anIndexThatFallsTooFarBehindPausesSoThatNoQueryWaitsForIt() {
+        reopenWith(4 << 20);
+        define();
+        ask();
+        host.stopTime();
+        assertEquals(BY_SCAN, askOvertakenBy(() -> writeMegabytes(4, "line")));
+        assertEquals(List.of(Phase.PAUSED), phases());
+    }
+
+    @Test
+    void writesToOtherFieldsDoNotPileUpDuringABuild() {
+        reopenWith(4 << 20);
+        List<Long> waitingRows = new CopyOnWriteArrayList<>();
+        host.aroundIndexing = work -> {
+            writeMegabytes(1, "note");
+            work.run();
+            engine.refreshIndexes().forEach(status -> waitingRows.add(status.waitingChanges()));
+        };
+        define();
+        ask();
+        assertEquals(Set.of(0L), Set.copyOf(waitingRows));
+    }
+
+    @Test
+    void aReplayHoldsOneBatchOfWritesThatPackWell() {
+        var saved = new Coverage(lineage, store.applied());
+        writeMegabytes(4, "line");
+        List<Long> held = new ArrayList<>();
+        Consumer<List<Run>> note =
+                runs -> held.add(runs.stream().mapToLong(Run::sizeBytes).sum());
+        UnaryOperator<List<Run>> sift = runs -> {
+            note.accept(runs);
+            return runs;
+        };
+        assertTrue(new LogReplay(log, saved, log.extent().end()).run(sift, 500_000, note));
+        assertTrue(Collections.max(held) < 1_000_000, held::toString);
+    }
+
+    @Test
+    void aLargeArrayIsNotParsed() {
+        byte[] array = ("[" + "1,".repeat(500_000) + "1]").getBytes(UTF_8);
+        var values = new IndexedValues(List.of(new FieldPath(List.of("line"))));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        values.keep(0, array, 0, array.length);
+        assertTrue(threads.getCurrentThreadAllocatedBytes() - before < array.length);
+
+        define();
+        Field large = Field.of("line", new String(array, UTF_8).replace("1]", "7]"));
+        write(List.of(new Edit(Op.PUT, Merge.KEEP, new Key("c", "large"), List.of(large), List.of())));
+        assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+    }
+
+    private void reopenWith(long heapBytes) {
+        engine.close();
+        engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk, heapBytes);
+    }
+
+    private List<Phase> phases() {
+        return engine.refreshIndexes().stream().map(IndexStatus::phase).toList();
+    }
+
     private void define() {
-        write(List.of(IndexDefinition.toEdit(
-                IndexDefinition.keyOf("c", "by-line"), "{\"fields\":[\"line\"]}".getBytes(UTF_8))));
+        write(List.of(definition("by-line")));
         engine.refreshIndexes();
+    }
+
+    private static Edit definition(String name) {
+        return IndexDefinition.toEdit(IndexDefinition.keyOf("c", name), "{\"fields\":[\"line\"]}".getBytes(UTF_8));
+    }
+
+    private void writeMegabytes(int megabytes, String field) {
+        List<Field> tenth = List.of(Field.of(field, '"' + "x".repeat(100_000) + '"'));
+        for (int i = 0; i < 10 * megabytes; i++) {
+            write(List.of(new Edit(Op.PATCH, Merge.KEEP, new Key("c", "large-" + i), tenth, List.of())));
+        }
     }
 
     private Result<Long> ask() {
         engine.indexesFor(LINE_SEVEN).await(() -> true);
+        return askOvertakenBy(() -> {});
+    }
+
+    /** The work comes just before the query's first view is taken. */
+    private Result<Long> askOvertakenBy(Runnable work) {
+        var once = new FutureTask<>(work, true);
+        var views = new Unpaced(() -> {
+            once.run();
+            assertTrue(once.resultNow());
+            return store.view();
+        });
         List<Result<Long>> answers = new ArrayList<>();
-        engine.search(
-                LINE_SEVEN, Search::count, IfBuilding.SCAN, new Unpaced(store), (result, _) -> answers.add(result));
+        engine.search(LINE_SEVEN, Search::count, IfBuilding.SCAN, views, (result, _) -> answers.add(result));
         return answers.getFirst();
     }
 
-    private void write(List<Edit> edits) {
-        List<Block> blocks = Blocks.encode(store.prepare(edits, "depot", new Tag(1, ticks + 1), 1), lineage);
+    private synchronized void write(List<Edit> edits) {
+        var writes = store.prepare(edits, "depot", new Tag(1, ticks + 1), 1);
+        List<Block> blocks = Blocks.encode(writes, lineage);
         ticks += edits.size();
         log.append(blocks, 1);
-        store.apply(blocks);
+        store.applyLocal(writes, blocks.stream().map(Block::spans).toList());
     }
 
     private long indexBytes() {
@@ -163,10 +317,37 @@ class QueryEngineTest {
         return new Edit(Op.PUT, Merge.KEEP, new Key("c", id), List.of(Field.of("line", "" + line)), List.of());
     }
 
-    private record Unpaced(RocksStore store) implements ViewSource {
+    /** Runs the indexes' heavy work on the thread that asks for it. */
+    private static final class Host extends SystemHost {
+        volatile Consumer<Runnable> aroundIndexing = Runnable::run;
+        private volatile LongSupplier time = System::nanoTime;
+
+        void stopTime() {
+            long now = nanoTime();
+            time = () -> now;
+        }
+
+        @Override
+        public long nanoTime() {
+            return time.getAsLong();
+        }
+
+        @Override
+        public Workers workers(String name, int count) {
+            var inline = new ThreadPoolExecutor(0, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>()) {
+                @Override
+                public void execute(Runnable work) {
+                    aroundIndexing.accept(work);
+                }
+            };
+            return name.equals("index") ? new Workers(inline, 8) : super.workers(name, count);
+        }
+    }
+
+    private record Unpaced(Supplier<View> views) implements ViewSource {
         @Override
         public View open() {
-            return store.view();
+            return views.get();
         }
 
         @Override
