@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Holds derived data to its {@link DiskShare}s on one disk, and has it give way to clients' writes. Others can fill a
+ * Holds derived data to its {@link DiskShare}s on one disk, and has it give way to writes. Others can fill a
  * disk at any moment, so keeping some of it free is not enough: what is held must also be given up on demand.
  * Thread-safe.
  */
@@ -76,7 +76,8 @@ public final class DiskBudget {
         return outcome;
     }
 
-    private boolean askAllToGiveWay() {
+    /** Returns whether anything was held. May block. */
+    public boolean askAllToGiveWay() {
         boolean anyHeld = false;
         for (Holder holder : holders) {
             anyHeld |= holder.giveWay();

@@ -17,6 +17,11 @@ public enum Limit {
             413,
             "The records that one request puts conditions on may hold %s bytes, with 80 more for each field."
                     + " Split the request, or leave out the condition."),
+    HEAVY_CONDITIONAL_WRITES(
+            128,
+            503,
+            "This replica has %s requests under way whose conditions cover many or large records."
+                    + " Try again, or split the request."),
 
     QUERY_BYTES(256 << 10, 413, "A query may have %s bytes. Split it."),
     QUERY_VALUES(40_000, 400, "A query may hold %s JSON values. Split it."),

@@ -55,8 +55,10 @@ public final class Server implements AutoCloseable {
     private static final Duration GRACE = Duration.ofSeconds(3);
 
     /** A connection with the longest head and a stalled body holds about 70 KiB. Writes find one beside all reads. */
-    private static final int MAX_CLIENT_CONNECTIONS =
-            Math.clamp(HeapShare.CONNECTIONS.bytes() / (70 << 10), Limit.READS.max() + 200, 4096);
+    private static final int MAX_CLIENT_CONNECTIONS = Math.clamp(
+            HeapShare.CONNECTIONS.bytes() / (70 << 10),
+            Limit.READS.max() + Limit.HEAVY_CONDITIONAL_WRITES.max() + 200,
+            4096);
 
     /** On its way into the log a body takes up to about this many times its size, if all of its fields are tiny. */
     private static final int EDIT_BYTES_PER_BODY_BYTE = 9;
@@ -69,6 +71,7 @@ public final class Server implements AutoCloseable {
     private final SocketNetwork network;
     private final Replica replica;
     private final List<ClockMap> onlyInQuarantine;
+    private final DiskBudget disk;
     private final Node node;
     private final HttpService http;
     private final Channel clientPort;
@@ -120,7 +123,7 @@ public final class Server implements AutoCloseable {
                         event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
         onlyInQuarantine = stored.onlyInQuarantine();
-        DiskBudget disk = DiskBudget.of(config.data());
+        disk = DiskBudget.of(config.data());
         node = new Node(replica, loop, stored.storage(), disk);
         if (config.replica().role() == Role.TRAIN) {
             resources.add(HeapTrimmer.start(
@@ -204,6 +207,7 @@ public final class Server implements AutoCloseable {
         loop.execute(this::watchFiles);
         loop.execute(this::tidyUntilDone);
         loop.execute(this::watchHost);
+        loop.execute(this::watchRoom);
         if (config.replica().neighbours().contains(Settings.AUTO)
                 && !config.security().isolated()) {
             resources.add(new NeighbourDiscovery(
@@ -235,6 +239,11 @@ public final class Server implements AutoCloseable {
     private void watchHost() {
         loop.offload(Lane.LIVE, network::reviewCongestionControl);
         loop.schedule(10_000, this::watchHost);
+    }
+
+    private void watchRoom() {
+        Supplier<Boolean> makeRoom = replica.wantsRoom() ? disk::askAllToGiveWay : () -> false;
+        loop.offload(Lane.LIVE, makeRoom, _ -> loop.schedule(1_000, this::watchRoom));
     }
 
     private void tidyUntilDone() {

@@ -151,6 +151,13 @@ public final class Replica {
         return !sink.installation().hasNothingStaged() || !source.snapshots().isEmpty();
     }
 
+    /** Whether peers' writes are waiting for room on the disk, which derived data should then give up. */
+    public boolean wantsRoom() {
+        return sink.committer().isDiskFull()
+                || sink.applier().foundDiskFull()
+                || sink.installation().wantsRoom();
+    }
+
     /** From any thread. */
     public State state() {
         return standing.state();

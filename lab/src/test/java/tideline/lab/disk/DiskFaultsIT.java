@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.server.disk.Trees;
 import tideline.sync.Role;
 
 /** Real processes on real file systems that really fail. */
@@ -113,6 +114,42 @@ class DiskFaultsIT {
 
             disk.free();
             train.api().get(WHEN_CURRENT).json();
+            notes.assertAllOn(train.api());
+        }
+    }
+
+    @Test
+    void anIndexGivesWayToTheWritesOfAPeer() throws Exception {
+        try (var disk = Mount.tmpfs(dir.resolve("disk"), "256m");
+                var depot = replica("depot", Role.DEPOT, dir.resolve("roomy"));
+                var train = replica("train", Role.TRAIN, disk.path(), depot)) {
+            depot.start();
+            train.start();
+            depot.api()
+                    .send("PUT", "/v1/indexes/c/i", "{\"fields\":[\"a\"]}".getBytes(UTF_8))
+                    .json();
+            String line = "{\"op\":\"put\",\"collection\":\"c\",\"id\":\"%1$s\",\"body\":{\"a\":\"%1$s\"}}\n";
+            for (int batch = 0; batch < 10; batch++) {
+                String lines = Stream.generate(() -> line.formatted(UUID.randomUUID()))
+                        .limit(10_000)
+                        .collect(joining());
+                depot.api()
+                        .send("POST", "/v1/batch?wait_for=peer", lines.getBytes(UTF_8))
+                        .json();
+            }
+            while (Trees.sizeBytes(disk.path().resolve("indexes")) < 2 << 20) {
+                Thread.sleep(100);
+            }
+            disk.fill();
+
+            notes.write(depot.api(), 5, 50_000);
+
+            String last = depot.api()
+                    .send("PUT", "/v1/records/c/last", "{}".getBytes(UTF_8))
+                    .json()
+                    .get("tag")
+                    .asText();
+            train.api().get("/v1/records/c/last?timeout=60s&wait_for=" + last).json();
             notes.assertAllOn(train.api());
         }
     }

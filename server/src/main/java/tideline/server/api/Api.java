@@ -49,7 +49,7 @@ public final class Api implements Handler {
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
         this.reads = new Reads(node, scheduler);
         var queries = new Queries(node, reads, engine, scheduler);
-        var writes = new Writes(node, new PreconditionCost(store, scheduler, readsUnderWay), metrics.latencies());
+        var writes = new Writes(node, new PreconditionCost(store, scheduler), metrics.latencies());
         var indexes = new IndexDefinitions(engine, writes);
         var changes = new Changes(node, runs, spools);
         var backups = new Backups(node);

@@ -1,7 +1,6 @@
 package tideline.server.api;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import tideline.budget.Limit;
@@ -11,7 +10,6 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.Precondition;
 import tideline.record.merge.RecordState;
-import tideline.server.api.ReadScheduler.Reading;
 import tideline.server.http.Quota;
 import tideline.server.http.Request;
 import tideline.store.Store;
@@ -19,8 +17,10 @@ import tideline.store.View;
 
 /**
  * Keeps conditional writes from holding up the others. A precondition must be checked in the step that saves its write,
- * where every write waits for it, and it costs as much as reading the record. So a request's records are first weighed
- * as a read, which can be cancelled. Too much is refused, and heavy requests are committed one at a time.
+ * where every write waits for it, and it costs as much as reading the record. So heavy requests go one at a time, and
+ * their records are first weighed on another thread. Too much is refused.
+ *
+ * <p>They never queue with readers. A request holds memory that other writes need, so it may wait only for writes.
  */
 final class PreconditionCost {
     /** Checking this much takes about as long as an fsync. */
@@ -31,11 +31,10 @@ final class PreconditionCost {
 
     private final Store store;
     private final ReadScheduler scheduler;
-    private final Quota reads;
+    private final Quota underWay = new Quota(Limit.HEAVY_CONDITIONAL_WRITES);
     private final Semaphore heavy = new Semaphore(1, true);
 
-    PreconditionCost(Store store, ReadScheduler scheduler, Quota reads) {
-        this.reads = reads;
+    PreconditionCost(Store store, ReadScheduler scheduler) {
         this.store = store;
         this.scheduler = scheduler;
     }
@@ -48,15 +47,15 @@ final class PreconditionCost {
                 .distinct()
                 .toList();
         if (!keys.isEmpty() && !areLight(keys)) {
-            request.join(reads);
-            scheduler.run(Reading.ofView((view, _) -> weigh(keys, view)), request, OutputStream.nullOutputStream());
+            request.join(underWay);
             request.acquire(heavy);
+            scheduler.aside(() -> weigh(keys, request), request);
         }
     }
 
     void release(Request request) {
         request.release(heavy);
-        request.release(reads.places());
+        request.release(underWay.places());
     }
 
     private boolean areLight(List<Key> keys) {
@@ -73,19 +72,23 @@ final class PreconditionCost {
     }
 
     /** By what a reader sees, since the size of the stored entries depends on when they were last compacted. */
-    private static void weigh(List<Key> keys, View view) {
+    private long weigh(List<Key> keys, Request request) throws IOException {
         long bytes = 0;
-        for (Key key : keys) {
-            if (view.get(key) instanceof Merged record) {
-                for (Field field : record.body()) {
-                    bytes += field.heapBytes();
-                    Limit.CONDITIONAL_RECORD_BYTES.require(bytes);
-                }
-                for (Merged.Conflict conflict : record.conflicts()) {
-                    bytes += conflict.field().heapBytes();
-                    Limit.CONDITIONAL_RECORD_BYTES.require(bytes);
+        try (View view = store.view()) {
+            for (Key key : keys) {
+                request.requireClient();
+                if (view.get(key) instanceof Merged record) {
+                    for (Field field : record.body()) {
+                        bytes += field.heapBytes();
+                        Limit.CONDITIONAL_RECORD_BYTES.require(bytes);
+                    }
+                    for (Merged.Conflict conflict : record.conflicts()) {
+                        bytes += conflict.field().heapBytes();
+                        Limit.CONDITIONAL_RECORD_BYTES.require(bytes);
+                    }
                 }
             }
         }
+        return bytes;
     }
 }

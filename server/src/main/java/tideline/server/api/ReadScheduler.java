@@ -116,7 +116,7 @@ final class ReadScheduler {
         }
     }
 
-    /** For work that reads no records, but would keep a carrier thread from writes for milliseconds. */
+    /** For bounded work that would keep a carrier thread from writes, and that must not wait behind long reads. */
     <T> T aside(Work<T> work, Request request) throws IOException {
         try {
             request.acquire(aside);

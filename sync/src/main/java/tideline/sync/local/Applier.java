@@ -36,6 +36,7 @@ public final class Applier {
     private long waitingSinceMillis;
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean moreIsComing;
+    private boolean foundDiskFull;
 
     public Applier(Context context) {
         this.context = context;
@@ -45,6 +46,11 @@ public final class Applier {
     public boolean hasApplied(long logEnd) {
         Logged oldest = applying.isEmpty() ? waiting.peek() : applying.getFirst();
         return oldest == null || oldest.logEnd() > logEnd;
+    }
+
+    /** Whether it is waiting for room on the disk. */
+    public boolean foundDiskFull() {
+        return foundDiskFull;
     }
 
     public long unappliedWrites() {
@@ -98,6 +104,7 @@ public final class Applier {
     private void apply(List<Block> blocks) {
         Runnable work = () -> context.store().apply(blocks);
         context.loop().offload(Lane.APPLY, () -> Room.suffices(work), applied -> {
+            foundDiskFull = !applied;
             if (applied) {
                 applying.clear();
                 context.changed();

@@ -131,6 +131,10 @@ public final class Installation {
         return staged.isEmpty() && staged.isSettled();
     }
 
+    public boolean wantsRoom() {
+        return staged.wantsRoom();
+    }
+
     StagedTransfer staged() {
         return staged;
     }

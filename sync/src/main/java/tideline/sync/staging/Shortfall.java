@@ -23,6 +23,15 @@ final class Shortfall {
         retryMillis = context.nowMillis() + Math.min(PAUSE_PER_MILLI_SPENT * spentMillis, LONGEST_PAUSE_MILLIS);
     }
 
+    /** Whether one has failed to fit since the last was installed. */
+    boolean isUnresolved() {
+        return wantedBytes > 0;
+    }
+
+    void resolve() {
+        wantedBytes = 0;
+    }
+
     /** Until there is clearly more room, or it is time to find out whether there is just enough. */
     boolean persists() {
         return context.nowMillis() < retryMillis && context.storage().disk().usableBytes() < wantedBytes;

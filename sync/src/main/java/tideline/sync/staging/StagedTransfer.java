@@ -15,6 +15,8 @@ public final class StagedTransfer {
     /** A train that is back in its tunnel for longer than this has more use for the space. */
     private static final long KEEP_MILLIS = 12 * 60 * 60_000;
 
+    private static final long IDLE_MILLIS = 60_000;
+
     private final Context context;
     private final SpoolPipeline pipeline;
     private final Shortfall shortfall;
@@ -133,6 +135,11 @@ public final class StagedTransfer {
         return shortfall.persists();
     }
 
+    /** Whether it should have the room that derived data takes: one did not fit, and the next is due or is arriving. */
+    public boolean wantsRoom() {
+        return shortfall.persists() || (shortfall.isUnresolved() && context.nowMillis() - activeMillis < IDLE_MILLIS);
+    }
+
     /** The writes that installing it will add. */
     public ClockMap map() {
         return pipeline.floor();
@@ -145,7 +152,10 @@ public final class StagedTransfer {
 
     /** Only if it is complete. If it fails, the transfer is thrown away and {@code then} does not run. */
     public void install(Runnable then) {
-        pipeline.install(then);
+        pipeline.install(() -> {
+            shortfall.resolve();
+            then.run();
+        });
     }
 
     /** For when the only source at hand lacks writes that the latest snapshot had, so that no tail could cover them. */
