@@ -50,3 +50,6 @@
 | A record that patches had grown past 1 MiB could be exported but not imported | an outside check | The import cuts it into a put and patches. Nulls go in the put, since a patch would remove them. |
 | A restored depot that was served without peers was dialled by the others, which replayed the mistake that it was to undo | an outside check | `--isolated`. It keeps its peers and fails to reach them, because a depot with none would call its old data `current`. |
 | `Origin` was compared only with `Host`, so DNS rebinding let any web page into a replica without tokens | an outside check | `Host` must be a name that no stranger controls. Checking only requests with an `Origin` would not do: a page's reads of its own site carry none. |
+| A clone that was current released the lease of its twin, which has the same name, at every tick. The twin's snapshot was cut off again and again, for as long as writes went on. | the store's simulation: seed 30 at 3c1fb53 | A stream releases a lease once, as it catches up. |
+| Only a client's write made derived data give way, so an index could keep a full disk from ever catching up | an attack on the new index | A replica whose peers' writes wait for room asks for it every second. |
+| A conditional write of many records queued behind long reads while it held memory for bodies, and plain PUTs waited 43 s | the same attack | Such writes have a limit and a queue of their own. No test holds this, since it would have to be timed. |

@@ -39,6 +39,21 @@ class TruncationRaceTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aCloneThatIsCurrentDoesNotReleaseItsTwinsLease() {
+        depot = addDepotWithWitness();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        Machine clone = fleet.addClone(train);
+        fleet.converge();
+        buildBacklogFor(train);
+        runUntilMidDelta(train);
+        clone.kill();
+        clone.start();
+        runUntilCaughtUp(train);
+        finishByDelta();
+    }
+
+    @RepeatedTest(SEEDS)
     void aReaderThatStallsForLessThanItsLeaseGetsItsDelta() {
         returnJustInTime();
 

@@ -59,6 +59,7 @@ final class DeltaSender implements Transfer, Feed.Follower {
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean hasBeenLive;
     private boolean lagging;
+    private boolean mayHoldLease = true;
     private boolean reading;
     private boolean stuck;
     private boolean closed;
@@ -174,10 +175,15 @@ final class DeltaSender implements Transfer, Feed.Follower {
     public void renewLease() {
         boolean catchingUp = unconfirmedBacklog > 0 && confirmedThrough < verdictEnd;
         if (!catchingUp && !lagging) {
-            source.leases().release(peer.name());
+            // Only once: a clone has the same name, and may be catching up beside this peer.
+            if (mayHoldLease) {
+                source.leases().release(peer.name());
+            }
+            mayHoldLease = false;
         } else if (context.nowMillis() - confirmedMillis < STALL_MILLIS
                 || source.scheduler().isQueued(this)) {
             source.leases().hold(peer.name(), confirmedThrough);
+            mayHoldLease = true;
         }
     }
 
