@@ -252,6 +252,41 @@ class DepotLinkTest extends Script {
         assertFalse(wasReported(Event.SentOn.class));
     }
 
+    /** The other two depots still see each other, so both say that they are current. */
+    @RepeatedTest(1)
+    void noTrainMovesToADepotThatLacksItsBacklog() {
+        gather(Storm.TUNING, "depot-1", "depot-2");
+        fleet.addDepot("depot-3", "depot-1", "depot-2");
+        fleet.converge();
+        fleet.network().separate(depot, fleet.at("depot-2"));
+        fleet.network().separate(depot, fleet.at("depot-3"));
+        fleet.runFor(ofSeconds(30));
+        storm.leave(trains);
+        storm.miss(10);
+        WriteSet backlog = fleet.clients().saved();
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+
+        returnTogether();
+
+        assertTrue(trains.stream().allMatch(train -> train.shown().containsAll(backlog)));
+    }
+
+    @RepeatedTest(1)
+    void aFewConnectedTrainsThatLagOnWeakLinksDoNotStopAnotherFromBeingCompacted() {
+        gather(Storm.TUNING, "depot-1");
+        List<Machine> returning = trains.subList(0, 1);
+        storm.leave(returning);
+        storm.miss(20);
+        trains.subList(1, 6).forEach(train -> fleet.network().setRoute(depot, train, new Route(10, 1, 1_200)));
+        storm.miss(8);
+        fleet.network().setRoute(depot, returning.getFirst(), SLOW);
+
+        storm.bringBack(returning, 0);
+        storm.awaitAllCurrent();
+
+        assertEquals(1, returning.getFirst().status().received().compacted());
+    }
+
     private void gather(Tuning tuning, String... depots) {
         storm = new Storm(fleet, tuning);
         depot = fleet.at("depot-1");

@@ -2,6 +2,7 @@ package tideline.sync.link;
 
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.sync.Role;
 import tideline.sync.State;
@@ -80,6 +81,11 @@ final class Announcements {
 
     Holding holding() {
         return holding;
+    }
+
+    /** The earliest of the peer's maps that is not yet readable here. Its latest may be too fresh for others to have. */
+    ClockMap awaited() {
+        return targets.firstUnmetMap().orElse(holding.newest());
     }
 
     /** How many writes of the peer's last map the log lacked, when they were counted within the last heartbeat. */

@@ -44,8 +44,8 @@ final class DepotChange {
     }
 
     void onGreeted(Link link) {
-        if (enquiries.contains(link) && link.canTake(WaitWanted.class)) {
-            link.send(new WaitWanted(context.newest()));
+        if (enquiries.contains(link) && link.canTake(WaitWanted.class) && waitingAt instanceof Session depot) {
+            link.send(new WaitWanted(context.newest(), depot.heard().awaited()));
         }
     }
 

@@ -111,7 +111,8 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         }
         sessions.forEach(session -> session.reclaiming().tick());
         depotChange.tick();
-        parts.source().scheduler().tick();
+        int streams = (int) sessions.stream().filter(Session::isStreaming).count();
+        parts.source().scheduler().tick(streams);
         prefixes.trim(context.nowMillis());
         parts.source().depots().forgetLongAbsent();
     }
@@ -267,11 +268,15 @@ public final class Links implements Installation.Barrier, Scrubber.Peers {
         }
     }
 
-    /** A depot that is behind, or is cut off from the others, would make no train current, and so quotes no wait. */
+    /**
+     * A depot that is behind, or is cut off from the others, would make no train current, and so quotes no wait. Nor
+     * does one that lacks what the train is waiting for: with nothing to send, it would draw the whole queue.
+     */
     void quoteWait(Link link, WaitWanted wanted) {
         if (context.isDepot()
                 && standing.state() == State.CURRENT
-                && !standing.report().cutOff()) {
+                && !standing.report().cutOff()
+                && context.coverage(context.newest()).covers(wanted.awaited())) {
             boolean needsSnapshot = context.isBelowCutoff(context.coverage(wanted.newest()));
             link.send(new WaitQuoted(parts.source().scheduler().newcomersWaitMillis(), needsSnapshot));
         }

@@ -2,6 +2,7 @@ package tideline.sync.link;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -127,6 +128,10 @@ final class Targets {
                         new Tag(target.map.clock(target.firstUnreadable), target.map.tick(target.firstUnreadable)))
                 .findFirst()
                 .orElse(null);
+    }
+
+    Optional<ClockMap> firstUnmetMap() {
+        return Optional.ofNullable(maps.peek()).map(target -> target.map);
     }
 
     /** The peer's writes that have not even reached the log, if there are any. */

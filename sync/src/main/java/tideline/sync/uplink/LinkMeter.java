@@ -57,7 +57,8 @@ final class LinkMeter {
         draining.put(backlog.sender.peer().name(), backlog);
     }
 
-    void endPeriod(List<Backlog> scheduled, long nowMillis) {
+    /** @param keepingUp how many live streams are not among the scheduled */
+    void endPeriod(List<Backlog> scheduled, int keepingUp, long nowMillis) {
         long periodMillis = Math.max(1, nowMillis - periodStartMillis);
         long sent = sentBytes.getAsLong() - periodStartSentBytes;
         sentBytesPerSecond = (2 * sentBytesPerSecond + 1000 * sent / periodMillis) / 3;
@@ -80,7 +81,8 @@ final class LinkMeter {
         if (scheduled.size() > 1 && backlogs.isCrowded()) {
             crowdedUntilMillis = nowMillis + DOUBT_MILLIS;
         }
-        if (urgentStreams >= URGENT_CROWD) {
+        // A few that lag on weak links of their own, while most keep up, say nothing of the depot's.
+        if (urgentStreams >= URGENT_CROWD && (urgentStreams > keepingUp || 2 * urgentBytesPerSecond > peakSentRate)) {
             urgentCrowdUntilMillis = nowMillis + DOUBT_MILLIS;
         }
     }

@@ -92,10 +92,14 @@ public final class Scheduler {
         }
     }
 
-    /** Called twice a second. Measures the period that has passed, and tells those that wait where they stand. */
-    public void tick() {
+    /**
+     * Called twice a second. Measures the period that has passed, and tells those that wait where they stand.
+     *
+     * @param streams how many the depot is sending, those that keep up included
+     */
+    public void tick(int streams) {
         long nowMillis = context.nowMillis();
-        link.endPeriod(ranked, nowMillis);
+        link.endPeriod(ranked, streams - ranked.size(), nowMillis);
         interrupted.values().removeIf(each -> nowMillis - each.leftMillis() > AGE_KEPT_MILLIS);
         choose(ranked);
         int waiting = 0;

@@ -177,7 +177,10 @@ public final class Codec {
                 out.varLong(m.startsInMillis()).bool(m.mayLookElsewhere());
             }
             case Arrived m -> out.oneByte('s').varLong(m.bytes());
-            case WaitWanted m -> m.newest().writeTo(out.oneByte('q'));
+            case WaitWanted m -> {
+                m.newest().writeTo(out.oneByte('q'));
+                m.awaited().writeTo(out);
+            }
             case WaitQuoted m -> out.oneByte('r').varLong(m.waitMillis()).bool(m.needsSnapshot());
             case PrefixHeld m -> m.writeTo(out.oneByte('j'));
             case Continuation m -> {
@@ -226,7 +229,7 @@ public final class Codec {
                 new Estimate(count(in), readEnum(in, Estimate.Decision.values()), count(in), count(in), count(in));
             case 'p' -> new Queued(count(in), (int) in.upTo(Integer.MAX_VALUE), count(in), in.bool());
             case 's' -> new Arrived(count(in));
-            case 'q' -> new WaitWanted(bounded(ClockMap.readFrom(in)));
+            case 'q' -> new WaitWanted(bounded(ClockMap.readFrom(in)), bounded(ClockMap.readFrom(in)));
             case 'r' -> new WaitQuoted(count(in), in.bool());
             case 'f' -> new ReclaimedMap(bounded(ClockMap.readFrom(in)));
             case 'j' -> PrefixHeld.readFrom(in);

@@ -189,9 +189,13 @@ public sealed interface Message {
     @Since(3)
     record Arrived(long bytes) implements Message {}
 
-    /** Asks, after the greetings and in place of a {@link Holding}, how long a train with this map would wait. */
+    /**
+     * Asks, after the greetings and in place of a {@link Holding}, how long a train with this map would wait.
+     *
+     * @param awaited what its own depot has announced. Only a depot that holds all of it answers.
+     */
     @Since(3)
-    record WaitWanted(ClockMap newest) implements Message {}
+    record WaitWanted(ClockMap newest, ClockMap awaited) implements Message {}
 
     /** @param needsSnapshot whether that map is below the sender's cutoff */
     @Since(3)
