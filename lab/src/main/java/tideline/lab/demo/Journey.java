@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import tideline.lab.fleet.Fingerprint;
 import tideline.lab.fleet.ReplicaProcess;
 
@@ -38,6 +39,9 @@ final class Journey {
         for (ReplicaProcess replica : railway.replicas()) {
             watchUntilCurrent(replica.spec().name());
         }
+        watchUntil(
+                () -> lastTold.values().stream().anyMatch(news -> news.contains("neighbour")),
+                "neighbours did not link");
         traffic.start();
         announce(
                 "Everyone writes. Depots keep their log for %d s. train-1 enters a %d s tunnel, and train-2 a %d s one."
@@ -72,7 +76,10 @@ final class Journey {
             // Otherwise it would take ten seconds to conclude that its link is down.
             railway.radio(train).reset();
         }
-        watch();
+        watchUntil(
+                () -> pair.stream()
+                        .allMatch(train -> lastTold.getOrDefault(train, "").startsWith("offline")),
+                "no tunnel");
         String tag = patch("train-3", SHARED_DEFECT, "{\"status\":\"open\",\"what\":\"loose fishplate\"}");
         long savedMillis = System.currentTimeMillis();
         JsonNode seen = railway.replica("train-4")
@@ -125,13 +132,17 @@ final class Journey {
     }
 
     private void watchUntilCurrent(String name) throws IOException, InterruptedException {
+        watchUntil(() -> lastTold.getOrDefault(name, "").startsWith("current"), name + " did not become current");
+    }
+
+    private void watchUntil(BooleanSupplier goal, String failure) throws IOException, InterruptedException {
         long deadline = System.currentTimeMillis() + PATIENCE_MILLIS;
         do {
             watch();
             if (System.currentTimeMillis() > deadline) {
-                throw new IOException(name + " did not become current: " + status(name));
+                throw new IOException(failure + ": " + lastTold);
             }
-        } while (!lastTold.getOrDefault(name, "").startsWith("current"));
+        } while (!goal.getAsBoolean());
     }
 
     /** Tells what has changed. */
