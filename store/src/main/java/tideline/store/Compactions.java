@@ -2,6 +2,7 @@ package tideline.store;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +55,13 @@ final class Compactions implements AutoCloseable {
     private final BackgroundTask task;
     private final Queue<PlannedCompaction> planned = new ConcurrentLinkedQueue<>();
     private final AtomicLong deletedBlobBytes = new AtomicLong();
+    private final AtomicBoolean hasJustCompacted = new AtomicBoolean();
     private volatile boolean closed;
 
     Compactions(Tiers tiers, StoreHost host) {
         this.tiers = tiers;
         this.running = host.newLock();
-        this.task = new BackgroundTask(host, "store-compact", this::runPlanned);
+        this.task = new BackgroundTask(host, "store-compact", this::tend);
     }
 
     void noteSwept(Stretch stretch, byte @Nullable [] until) {
@@ -83,9 +85,7 @@ final class Compactions implements AutoCloseable {
         try {
             while (!closed && !planned.isEmpty() && planned.element().tryRun()) {
                 planned.remove();
-            }
-            if (!planned.isEmpty()) {
-                task.requestAfterPause();
+                hasJustCompacted.set(true);
             }
         } finally {
             running.unlock();
@@ -96,6 +96,15 @@ final class Compactions implements AutoCloseable {
     public void close() {
         closed = true;
         task.close();
+    }
+
+    private void tend() {
+        runPlanned();
+        tiers.deleteObsoleteFiles();
+        // A read that overlapped the compaction's end may still pin its inputs, so they get a second look.
+        if (hasJustCompacted.getAndSet(false) || !planned.isEmpty()) {
+            task.requestAfterPause();
+        }
     }
 
     private void plan(KeyRange range) {

@@ -234,6 +234,11 @@ final class Tiers implements AutoCloseable {
         return database.planCompaction(range);
     }
 
+    /** See {@link Database#deleteObsoleteFiles}. */
+    void deleteObsoleteFiles() {
+        database.deleteObsoleteFiles();
+    }
+
     /** Waits for an ingest that is under way, and drops the runs. */
     @Override
     public void close() {

@@ -127,6 +127,19 @@ public final class Database implements AutoCloseable {
         return new PlannedCompaction(db, range);
     }
 
+    /**
+     * RocksDB deletes a compaction's inputs as it ends, unless a point read or an ingest still pins them. Then they stay
+     * until the next compaction, which on a quiet replica never comes. Allowing deletions again makes it look.
+     */
+    public void deleteObsoleteFiles() {
+        try {
+            db.disableFileDeletions();
+            db.enableFileDeletions();
+        } catch (RocksDBException e) {
+            throw Failures.of(e);
+        }
+    }
+
     /** The folder is released once every edition and staging is closed too. */
     @Override
     public void close() {
