@@ -76,6 +76,21 @@ class LimitsTest {
     }
 
     @Test
+    void aLongListIsPlannedWithAsManyRangesAsAreAllowedAndRefusedWithMore() throws Exception {
+        depot.put(RECORD, "{\"a\":11999}").expect(200);
+        depot.put("/v1/indexes/c/i", "{\"fields\":[\"a\"]}").expect(200);
+        IntFunction<String> withRanges = count -> "\"selector\":{\"$and\":[{\"a\":{\"$in\":["
+                + list(12_000, String::valueOf) + "]}}," + list(count, i -> "{\"a\":{\"$gt\":" + i + "}}") + "]}";
+
+        JsonNode page = query(withRanges.apply(Limit.QUERY_CONDITIONS.max() - 1))
+                .expect(200)
+                .json();
+        assertEquals("i", page.get("index").asText());
+        assertEquals(List.of("1"), page.get("records").findValuesAsText("id"));
+        assertRefused(Limit.QUERY_CONDITIONS, query(withRanges.apply(4_000)));
+    }
+
+    @Test
     void waitingQueriesHoldUpNoOtherAndOneTooManyIsToldToRetry() throws Exception {
         String nextTag = depot.put(RECORD, "{}").tag().replaceFirst("1$", "2");
         String members = "\"selector\":{\"a\":{\"$ne\":\"" + "x".repeat(14_000) + "\"}}";

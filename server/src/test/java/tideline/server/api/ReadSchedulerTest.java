@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.budget.HeapShare;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.merge.EntrySource;
@@ -49,6 +50,7 @@ class ReadSchedulerTest implements Handler {
     private final Set<View> lastingViews = ConcurrentHashMap.newKeySet();
     private final Set<View> holdingCursors = ConcurrentHashMap.newKeySet();
     private final AtomicInteger mostViews = new AtomicInteger();
+    private final AtomicInteger mostLastingViews = new AtomicInteger();
     private ReadScheduler scheduler;
     private Channel port;
 
@@ -103,6 +105,18 @@ class ReadSchedulerTest implements Handler {
             assertEquals('H', client.getInputStream().read());
         }
         assertTrue(mostViews.get() <= ReadScheduler.MAX_STREAMED, mostViews + " were open at once");
+    }
+
+    @Test
+    void pausedReadsTogetherKeepNoMoreThanTheirShareOfTheHeap() throws Exception {
+        start(0);
+        for (int i = 0; i < 6; i++) {
+            ask("/keep/" + Long.MAX_VALUE + "/1000");
+        }
+        for (Socket client : clients) {
+            assertEquals('H', client.getInputStream().read());
+        }
+        assertTrue(mostLastingViews.get() <= 4, mostLastingViews + " kept a quarter of it each");
     }
 
     @Test
@@ -164,10 +178,10 @@ class ReadSchedulerTest implements Handler {
             }
         });
         return Response.of(200, "text/plain", (OutputStream out) -> {
-            if (!path.getFirst().equals("stream")) {
-                scheduler.run(reading, request, out);
-            } else {
-                scheduler.stream(reading, request, out);
+            switch (path.getFirst()) {
+                case "stream" -> scheduler.stream(reading, request, out);
+                case "keep" -> scheduler.run(reading, HeapShare.PAUSED_QUERIES.bytes() / 4, request, out);
+                default -> scheduler.run(reading, request, out);
             }
         });
     }
@@ -206,6 +220,7 @@ class ReadSchedulerTest implements Handler {
             this.open = open;
             open.add(this);
             mostViews.accumulateAndGet(open.size(), Math::max);
+            mostLastingViews.accumulateAndGet(lastingViews.size(), Math::max);
         }
 
         @Override
