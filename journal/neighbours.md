@@ -59,3 +59,20 @@ Two smaller points were left. A train does not count the writes that it carries 
 - **A third of a short backlog was sent again when the fetcher stalled.** The sender's window doubled until confirmations took a second, and so overshot to two. It now grows by less as it nears that mark.
 - **Trees rearranged themselves 15 s into a quiet spell,** when a stale "needs a snapshot" from the handshake ran out.
 - **A follower tried its own link the moment that it came back,** because the timer for that had been running in the tunnel.
+
+## What an attack on the finished code found
+
+A third engineer, with the source in hand, looked only where neighbours meet something else. They lost no write, and confirmed six faults.
+
+| fault | what we did |
+|---|---|
+| A stranger's flood of multicast DNS ran a train out of memory in 90 s, because JmDNS caches all that it hears. | It reads 200 packets a second at most, and is replaced when it has cached 4,000 records. |
+| While a fetcher's upload was stuck, its followers checked nothing, and were cut off for as long as that lasted: 400 s and counting. | A backlog of uploads no longer suspends the check on downloads. |
+| A train with a good link took 221 s over a weak one to a current neighbour, against 10 s alone. Only the fetcher's first child ever tried its own link. | So does any child with a slow backlog on the link to its parent. |
+| Behind a fetcher's slow radio, the only copies of 4,000 writes took 250 s to reach the depot. | Trials measure uploads too. |
+| A train of protocol version 2 was offered a whole snapshot, which it cannot apply, if the reclaimed map moved between its verdict and its scan. | The sender checks again as it begins. |
+| A train that is restarted without `--neighbour` drops from its log the writes that it carries. | Left as [a limit](../docs/limits.md#neighbours). It costs a snapshot, and no data. |
+
+Mending the third showed a seventh: a trial's count was reset at every tick, so it judged the link by its last half second, or by no time at all.
+
+Our wrong assumption behind three of them was that a backlog in the tree is always moving, and always at the root.

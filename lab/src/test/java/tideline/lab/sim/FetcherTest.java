@@ -24,6 +24,7 @@ import tideline.sync.wire.Versions;
 /** Trains that stand together fetch each write once, whatever becomes of the one that fetches. */
 class FetcherTest extends Yard {
     private static final int BACKLOG = 600;
+    private static final LogLimits LONG_LOGS = new LogLimits(3_600_000, 1 << 30, 2_000);
 
     private Machine depot;
 
@@ -96,7 +97,7 @@ class FetcherTest extends Yard {
     /** Three quarters of the writes are overwritten, so one train alone would take them compacted. */
     @RepeatedTest(SEEDS)
     void aFetcherTakesEveryWriteIfCompactingWouldSendEachFollowerToTheDepot() {
-        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        fleet.limitLogs(LONG_LOGS);
         fleet.tune(new Tuning(10, 500, 500, 0, 8, 2, 5_000, 0));
         depot = fleet.addDepot("depot-1");
         List<Machine> trains = addYard(6, "depot-1");
@@ -153,7 +154,7 @@ class FetcherTest extends Yard {
 
     @RepeatedTest(SEEDS)
     void aCurrentTrainIsNotHeldBackByOneThatSortsFirst() {
-        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        fleet.limitLogs(LONG_LOGS);
         depot = fleet.addDepot("depot-1");
         List<Machine> trains = addYard(2, "depot-1");
         Runnable back = fleet.network().isolate(trains.getFirst());
@@ -218,6 +219,89 @@ class FetcherTest extends Yard {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void aFollowerLeavesAFetcherWhoseDepotHasAFullDisk() {
+        fleet.limitLogs(LONG_LOGS);
+        List<Machine> depots = addDepots(2);
+        fleet.addTrain("witness", "depot-2");
+        List<Machine> trains = addPairAtTwoDepots();
+        int fetcher = trains.indexOf(fetchersAmong(trains).getFirst());
+        Machine follower = trains.get(1 - fetcher);
+        depots.get(fetcher).leaveRoomFor(0);
+        keepWriting(trains.get(fetcher), follower, depots.get(1 - fetcher));
+        fleet.runFor(ofSeconds(400));
+        assertTrue(follower.status().unsentWrites() < 50, fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aCurrentTrainIsNotHeldBackByANeighbourWhoseDepotIsCatchingUp() {
+        fleet.limitLogs(LONG_LOGS);
+        List<Machine> depots = addDepots(2);
+        List<Machine> trains = addPairAtTwoDepots();
+        depots.getFirst().kill();
+        fleet.runFor(ofSeconds(15));
+        saveBacklog(3_000, depots.getLast());
+        Runnable meet = fleet.network().separate(trains.getFirst(), trains.getLast());
+        fleet.runFor(ofSeconds(15));
+        fleet.network().setRoute(depots.getFirst(), depots.getLast(), Route.slow(1));
+        depots.getFirst().start();
+        keepWriting(trains.getLast(), depots.getLast());
+        fleet.runFor(ofSeconds(10));
+        assertEquals(State.CURRENT, trains.getLast().state());
+
+        meet.run();
+        int secondsBehind = 0;
+        for (int second = 0; second < 400; second++) {
+            fleet.runFor(ofSeconds(1));
+            secondsBehind += trains.getLast().state() == State.CURRENT ? 0 : 1;
+        }
+        assertTrue(secondsBehind < 15, secondsBehind + " s");
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFollowerWithAGoodLinkDoesNotWaitForASlowFetchersUpload() {
+        fleet.limitLogs(LONG_LOGS);
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Runnable back = fleet.cutOffFromDepots(trains);
+        saveBacklog(4_000, trains.getFirst(), trains.getLast());
+        fleet.network().setRoute(depot, trains.getFirst(), Route.slow(1));
+        Runnable later = fleet.network().separate(depot, trains.getLast());
+        back.run();
+        fleet.runFor(ofSeconds(5));
+        later.run();
+        requireCaughtUpWithinAMinute(depot);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFollowerWithAGoodLinkDoesNotCrawlOverAWeakOneToItsNeighbour() {
+        fleet.limitLogs(LONG_LOGS);
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Runnable back = fleet.network().isolate(trains.getLast());
+        saveBacklog(4_000, depot);
+        fleet.network().setRoute(trains.getFirst(), trains.getLast(), Route.slow(1));
+        fleet.network().setRoute(depot, trains.getLast(), Route.slow(50));
+        back.run();
+        requireCaughtUpWithinAMinute(trains.getLast());
+    }
+
+    private void saveBacklog(int writes, Machine... writers) {
+        for (int batch = 0; batch < writes / 5; batch++) {
+            save(writers[batch % writers.length], 5);
+        }
+        fleet.runFor(ofSeconds(15));
+    }
+
+    private void requireCaughtUpWithinAMinute(Machine machine) {
+        long startedMillis = fleet.nowMillis();
+        runUntilCaughtUp(machine);
+        assertTrue(fleet.nowMillis() - startedMillis < 60_000, fleet::toString);
+        finish();
+    }
+
     private void requireOneSuccessorAfter(Consumer<Machine> fault) {
         List<Machine> trains = new ArrayList<>(leaveAndReturn(8));
         fleet.runUntil(() -> trains.stream().allMatch(train -> train.held().size() > BACKLOG / 4));
@@ -238,7 +322,7 @@ class FetcherTest extends Yard {
 
     /** They come back to a backlog that takes their shared link about ten seconds. */
     private List<Machine> leaveAndReturn(int count) {
-        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 2_000));
+        fleet.limitLogs(LONG_LOGS);
         depot = fleet.addDepot("depot-1");
         List<Machine> trains = addYard(count, "depot-1");
         Runnable back = fleet.cutOffFromDepots(trains);

@@ -1,16 +1,50 @@
 package tideline.lab.sim;
 
+import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.sync.Event;
 import tideline.sync.State;
+import tideline.sync.host.Lane;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Versions;
 
 class MixedVersionsTest extends Script {
+    /** Its verdict is given before the reclaimed map moves, and its scan begins after. */
+    @RepeatedTest(SEEDS)
+    void anOldReplicaIsNeverOfferedAWholeSnapshot() {
+        fleet.reclaimAfter(120_000);
+        Machine depot = addDepotWithWitness();
+        fleet.speak(Versions.OLDEST);
+        Machine old = fleet.addTrain("old", "depot-1");
+        fleet.converge();
+        save(depot, Op.PUT, Merge.KEEP, "deleted", Field.of("v", "1"));
+        runUntilCaughtUp(old);
+        Runnable exit = fleet.network().isolate(old);
+        save(depot, Op.DELETE, Merge.KEEP, "deleted");
+        keepWriting(depot);
+        fleet.runFor(ofSeconds(100));
+
+        depot.slowDown(Lane.BULK, 200_000);
+        fleet.network()
+                .eavesdrop((_, to, message) -> assertFalse(to == old
+                        && message instanceof Message.Offer offer
+                        && offer.base().isEmpty()));
+        exit.run();
+        fleet.runFor(ofSeconds(400));
+        assertTrue(wasReported(Event.Refused.class));
+    }
+
     @RepeatedTest(1)
     void bothEndsUseTheNewestVersionThatTheyShareAsEachIsUpgradedAndTakenBack() {
         Map<Machine, Integer> agreed = new HashMap<>();

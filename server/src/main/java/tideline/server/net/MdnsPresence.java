@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import javax.jmdns.JmDNS;
 import javax.jmdns.ServiceEvent;
 import javax.jmdns.ServiceInfo;
 import javax.jmdns.ServiceListener;
+import javax.jmdns.impl.JmDNSImpl;
 import org.jspecify.annotations.Nullable;
 
 /** A train's DNS-SD announcement on one interface, and the announcements of other trains that it has heard there. */
@@ -17,6 +17,11 @@ final class MdnsPresence implements ServiceListener, AutoCloseable {
     private static final String SERVICE = "_tideline._tcp.local.";
     private static final String FLEET_KEY = "fleet";
     private static final int BROWSES_TO_A_QUERY = 3;
+
+    /** JmDNS remembers all that it hears, from anybody. So it hears only so fast, and is replaced once it has too much. */
+    private static final long PAUSE_A_PACKET_MILLIS = 5;
+
+    private static final int MOST_REMEMBERED = 4_000;
 
     static {
         // A train that drives off says no goodbye, and would otherwise be dialled for an hour.
@@ -27,14 +32,15 @@ final class MdnsPresence implements ServiceListener, AutoCloseable {
     private final String instance = "tideline-" + UUID.randomUUID();
 
     private final String fleet;
-    private final JmDNS mdns;
+    private final JmDNSImpl mdns;
     private final Map<String, String> addressesByInstance = new ConcurrentHashMap<>();
     private int browses;
+    private volatile boolean isClosed;
 
     /** @param fleet empty if it has no name */
     MdnsPresence(InetAddress local, @Nullable Integer port, String fleet) throws IOException {
         this.fleet = fleet;
-        mdns = JmDNS.create(local, instance);
+        mdns = new JmDNSImpl(local, instance, PAUSE_A_PACKET_MILLIS);
         if (port != null) {
             mdns.registerService(ServiceInfo.create(SERVICE, instance, port, 0, 0, Map.of(FLEET_KEY, fleet)));
         }
@@ -50,9 +56,14 @@ final class MdnsPresence implements ServiceListener, AutoCloseable {
         return List.copyOf(addressesByInstance.values());
     }
 
+    boolean isSwamped() {
+        return mdns.getCache().allValues().size() + mdns.getServiceTypes().size() + addressesByInstance.size()
+                > MOST_REMEMBERED;
+    }
+
     @Override
     public void serviceAdded(ServiceEvent event) {
-        if (!addressesByInstance.containsKey(event.getName())) {
+        if (!isClosed && !addressesByInstance.containsKey(event.getName())) {
             mdns.requestServiceInfo(SERVICE, event.getName(), 1);
         }
     }
@@ -75,10 +86,7 @@ final class MdnsPresence implements ServiceListener, AutoCloseable {
 
     @Override
     public void close() {
-        try {
-            mdns.close();
-        } catch (IOException _) {
-            // Its interface has gone, and there is nobody to say goodbye to.
-        }
+        isClosed = true;
+        mdns.close();
     }
 }

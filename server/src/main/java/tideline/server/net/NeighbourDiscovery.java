@@ -77,7 +77,8 @@ public final class NeighbourDiscovery implements AutoCloseable {
         try {
             List<InetAddress> addresses = localAddresses();
             for (InetAddress address : List.copyOf(presences.keySet())) {
-                if (!addresses.contains(address)) {
+                if (!addresses.contains(address)
+                        || Objects.requireNonNull(presences.get(address)).isSwamped()) {
                     Objects.requireNonNull(presences.remove(address)).close();
                 }
             }

@@ -44,6 +44,10 @@ final class DeliveryWatch {
 
     void restart() {
         download = new Awaited();
+        restartUpload();
+    }
+
+    void restartUpload() {
         upload = new Awaited();
     }
 

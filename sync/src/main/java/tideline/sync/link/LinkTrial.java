@@ -1,10 +1,12 @@
 package tideline.sync.link;
 
+import tideline.clock.ClockMap;
+import tideline.sync.local.Confirmations;
 import tideline.sync.local.Context;
 
 /**
- * Finds out whether a slow fetcher is held back by a link of its own, or by one that its whole yard shares. Only
- * trying can tell. So now and then one child goes to its depot for a moment, and stays if that is much quicker.
+ * Finds out whether a follower is held back by some other train's link, or by one that its whole yard shares. Only
+ * trying can tell. So now and then it goes to its depot for a moment, and stays if that is much quicker.
  */
 final class LinkTrial {
     static final long TRIAL_MILLIS = 4_000;
@@ -14,36 +16,60 @@ final class LinkTrial {
 
     private static final long LONG_WAIT_MILLIS = 90_000;
 
+    private enum Direction {
+        DOWNLOAD,
+        UPLOAD
+    }
+
+    private record Start(long atMillis, long logEnd, ClockMap confirmed, long unsentWrites) {}
+
     private final Context context;
-    private long sinceMillis;
-    private long sinceLogEnd;
+    private final Confirmations confirmations;
+    private Start start;
+    private Direction slow = Direction.DOWNLOAD;
     private double followingWritesAMilli;
 
-    LinkTrial(Context context) {
+    LinkTrial(Context context, Confirmations confirmations) {
         this.context = context;
-        restart();
+        this.confirmations = confirmations;
+        start = now();
     }
 
     void restart() {
-        sinceMillis = context.nowMillis();
-        sinceLogEnd = context.log().extent().end();
+        start = now();
     }
 
     /** Whether a trial should begin now. If so, it counts as begun. */
     boolean isDue(long missingWrites) {
-        if (context.nowMillis() - sinceMillis < INTERVAL_MILLIS) {
+        if (context.nowMillis() - start.atMillis() < INTERVAL_MILLIS) {
             return false;
         }
-        followingWritesAMilli = writesAMilli();
+        boolean isDownloadSlow = missingWrites > writesAMilli(Direction.DOWNLOAD) * LONG_WAIT_MILLIS;
+        long unsentWrites = Math.min(start.unsentWrites(), confirmations.unsentWrites());
+        boolean isUploadSlow = unsentWrites > writesAMilli(Direction.UPLOAD) * LONG_WAIT_MILLIS;
+        slow = isDownloadSlow ? Direction.DOWNLOAD : Direction.UPLOAD;
+        followingWritesAMilli = writesAMilli(slow);
         restart();
-        return missingWrites > followingWritesAMilli * LONG_WAIT_MILLIS;
+        return isDownloadSlow || isUploadSlow;
     }
 
     boolean hasSucceeded() {
-        return writesAMilli() > 2 * followingWritesAMilli;
+        return writesAMilli(slow) > 2 * followingWritesAMilli;
     }
 
-    private double writesAMilli() {
-        return (double) (context.log().extent().end() - sinceLogEnd) / Math.max(1, context.nowMillis() - sinceMillis);
+    private double writesAMilli(Direction direction) {
+        long writes = switch (direction) {
+            case DOWNLOAD -> context.log().extent().end() - start.logEnd();
+            case UPLOAD -> context.coverage(start.confirmed()).countMissing(confirmations.confirmed());
+        };
+        return (double) writes / Math.max(1, context.nowMillis() - start.atMillis());
+    }
+
+    private Start now() {
+        return new Start(
+                context.nowMillis(),
+                context.log().extent().end(),
+                confirmations.confirmed(),
+                confirmations.unsentWrites());
     }
 }

@@ -51,7 +51,7 @@ final class NeighbourTree {
         this.sink = sink;
         this.standing = standing;
         watch = new DeliveryWatch(context, sink.confirmations());
-        trial = new LinkTrial(context);
+        trial = new LinkTrial(context, sink.confirmations());
         avoidance = new Avoidance(context);
     }
 
@@ -92,19 +92,25 @@ final class NeighbourTree {
                 .filter(Session::isStreaming)
                 .forEach(session -> session.neighbouring().tick());
         avoidance.tick();
+        if (phase instanceof OnTrial) {
+            return;
+        }
         if (!(phase instanceof Child(var parent) && answeringDepot(sessions) instanceof Session depot)) {
             watch.restart();
             trial.restart();
             return;
         }
-        if (parent.hasBacklogAhead(context.tuning().liveWrites())) {
-            // What this train waits for may be anywhere in that, and the fetcher may be queued at its depot.
+        // What this train waits for may be anywhere in a backlog, and the fetcher may be queued at its depot.
+        long liveWrites = context.tuning().liveWrites();
+        if (parent.hasDownloadAhead(liveWrites)) {
             watch.restart();
+        } else if (parent.hasUploadAhead(liveWrites)) {
+            watch.restartUpload();
         }
         if (watch.check(depot.heard().holding().newest()) instanceof String problem) {
             avoidance.avoid(parent.upstream().root());
             phase = leave(problem);
-        } else if (parent.upstream().backlog() == 0 || !parent.isRootWithFirstChild(context.name())) {
+        } else if (!parent.mayBeBottleneckOf(context.name(), liveWrites)) {
             trial.restart();
         } else if (trial.isDue(depot.heard().missingFromMap())) {
             context.report(new Event.Following(null, parent.name() + " is slow, so trying this train's own link"));

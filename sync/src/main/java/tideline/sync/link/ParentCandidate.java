@@ -53,13 +53,25 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
         return place.children().contains(child);
     }
 
-    /** Whether more than a live stream's worth is on its way, in either direction, at the root or on this link. */
-    boolean hasBacklogAhead(long liveWrites) {
-        return upstream.backlog() > 0 || upstream.uploading() || session.backlogWrites() > liveWrites;
+    /** Whether more than a live stream's worth is on its way down, to the root or on this link. */
+    boolean hasDownloadAhead(long liveWrites) {
+        return upstream.backlog() > 0 || session.inbound().missingWrites() > liveWrites;
     }
 
-    boolean isRootWithFirstChild(String child) {
-        return upstream.path().size() == 1 && place.children().indexOf(child) == 0;
+    /** Likewise on its way up. */
+    boolean hasUploadAhead(long liveWrites) {
+        return upstream.uploading() || session.outbound().missingWrites() > liveWrites;
+    }
+
+    /**
+     * Whether this child should try its own link if it is getting on slowly. A backlog on the link between the two is
+     * its own affair. For one at the root, the first child tries on behalf of the whole tree.
+     */
+    boolean mayBeBottleneckOf(String child, long liveWrites) {
+        boolean isFirstChildOfRoot =
+                upstream.path().size() == 1 && place.children().indexOf(child) == 0;
+        return session.backlogWrites() > liveWrites
+                || (isFirstChildOfRoot && (upstream.backlog() > 0 || upstream.uploading()));
     }
 
     /**

@@ -43,6 +43,11 @@ final class Snapshot {
         return chunks;
     }
 
+    /** Whether its receiver must delete the records that it lacks, since their removals have been reclaimed. */
+    boolean isWhole() {
+        return isWhole;
+    }
+
     boolean isBeingMade() {
         return chunks.phase() == ChunkSource.Phase.MAKING;
     }

@@ -12,6 +12,7 @@ import tideline.sync.local.Pace;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
+import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Peer;
@@ -70,6 +71,11 @@ final class SnapshotSender implements Transfer {
     }
 
     void begin(Snapshot chosen) {
+        if (chosen.isWhole() && !peer.canTake(ReclaimedMap.class)) {
+            // The reclaimed map has moved since the verdict. The peer is told what that means when it dials again.
+            peer.drop("it has fallen below the reclaimed map");
+            return;
+        }
         snapshot = chosen;
         chosen.retain(peer.canTake(KeyReached.class));
         leasedFrom = firstNeededAfter(chosen);
