@@ -38,7 +38,7 @@ public interface StoreListener {
         return List.of();
     }
 
-    /** The files that it is shown will not be just what is installed, since the transfer was interrupted. */
+    /** The files that it is shown will not be just what is installed, since the transfer has a second pass or a tail. */
     default void stageUnseen() {}
 
     default void beforeInstall(Step step) {}

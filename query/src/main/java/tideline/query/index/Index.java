@@ -15,12 +15,15 @@ import tideline.query.segment.Levels;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentFolder;
+import tideline.record.Thresholds;
 import tideline.record.merge.LargeRecord;
 import tideline.store.View;
 import tideline.store.run.Cursor;
 import tideline.store.run.KeyRange;
 import tideline.store.run.MergedCursor;
 import tideline.store.run.Run;
+import tideline.store.work.StoreHost;
+import tideline.store.work.Workers;
 
 /**
  * One index, and the lock under which it moves from one {@link IndexState} to the next. Thread-safe.
@@ -30,10 +33,15 @@ import tideline.store.run.Run;
  * is not needed to read them.
  */
 final class Index {
+    /** A larger batch is joined on several cores, since queries wait for it. This much takes some 20 ms. */
+    private static final long LEAST_PART_BYTES = Thresholds.of(1 << 20, 300);
+
     private final Indexer indexer;
     private final SegmentFolder folder;
     private final IndexSpace space;
     private final Lineage lineage;
+    private final StoreHost host;
+    private final Workers joiners;
     private final Lock lock;
     private final ChangeQueue changes;
     private volatile IndexState state;
@@ -46,12 +54,14 @@ final class Index {
 
     private volatile boolean isRetired;
 
-    Index(Indexer indexer, SegmentFolder folder, IndexSpace space, Lineage lineage, Lock lock) {
+    Index(Indexer indexer, SegmentFolder folder, IndexSpace space, Lineage lineage, StoreHost host, Workers joiners) {
         this.indexer = indexer;
         this.folder = folder;
         this.space = space;
         this.lineage = lineage;
-        this.lock = lock;
+        this.host = host;
+        this.joiners = joiners;
+        this.lock = host.newLock();
         this.changes = new ChangeQueue(indexer, space);
         this.state = new IndexState(folder.hold(Levels.EMPTY), List.of(indexer.keys()), ClockMap.EMPTY);
     }
@@ -212,11 +222,30 @@ final class Index {
         if (runs.isEmpty() || !hasBegun()) {
             return;
         }
+        long bytes = runs.stream().mapToLong(Run::sizeBytes).sum();
+        int parts = Math.clamp(bytes / LEAST_PART_BYTES, 1, joiners.count());
+        try (var edit = new LevelsEdit(folder)) {
+            if (parts == 1) {
+                join(runs, indexer.keys(), space.builderBytes(1), edit);
+            } else {
+                joiners.forEach(
+                        KeyRange.split(runs, parts, host.random()),
+                        part -> join(runs, part, space.builderBytes(parts), edit));
+            }
+            moveTo(state.levels().with(edit), state.unbuilt(), state.map());
+        }
+    }
+
+    private void join(List<Run> runs, KeyRange part, long builderBytes, LevelsEdit whole) {
         var known = new Horizon(new Coverage(lineage, state.map()));
         var oldRows = new RowFinder(state.levels());
         try (var edit = new LevelsEdit(folder)) {
-            Indexer.RowMaker maker = indexer.rowMaker(edit, space.builderBytes(1));
-            Cursor rows = new MergedCursor(runs.stream().map(Run::cursor).toList(), LargeRecord.THRESHOLD_BYTES);
+            Indexer.RowMaker maker = indexer.rowMaker(edit, builderBytes);
+            Cursor rows = new MergedCursor(
+                    runs.stream()
+                            .map(run -> run.cursor(part.from(), part.until()))
+                            .toList(),
+                    LargeRecord.THRESHOLD_BYTES);
             while (rows.next()) {
                 maker.addChange(rows, oldRows, known);
                 if (staged instanceof StagedIndex snapshot) {
@@ -224,7 +253,7 @@ final class Index {
                 }
             }
             maker.finish();
-            moveTo(state.levels().with(edit), state.unbuilt(), state.map());
+            whole.take(edit);
         }
     }
 

@@ -141,7 +141,8 @@ final class IndexKeeper {
     void keepUpWithBacklog() {
         attempt(() -> {
             index.changes().sift();
-            if (index.changes().heapBytes() >= 2 * space.batchBytes()) {
+            if (index.changes().heapBytes()
+                    >= (isLatelyWanted() && store.isTakingBacklog() ? 1 : space.maxSiftedBytes())) {
                 index.read(store::view).close();
             }
             return true;

@@ -42,6 +42,10 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
     private final StoreHost host;
     private final IndexSpace space;
     private final Workers workers;
+
+    /** Apart from the workers, which wait for them. */
+    private final Workers joiners;
+
     private final IndexBuilder builder;
     private final BackgroundTask task;
     private final IndexFeed feed;
@@ -64,6 +68,7 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
         this.host = store.host();
         this.space = space;
         workers = host.workers("index", Math.min(Workers.CORES, MAX_THREADS));
+        joiners = host.workers("index-join", Math.min(Workers.CORES, MAX_THREADS));
         builder = new IndexBuilder(store, workers, space);
         defining = host.newLock();
         task = new BackgroundTask(host, "indexes", this::work);
@@ -145,6 +150,7 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
         dropped.forEach(IndexKeeper::discard);
         keepers.values().forEach(IndexKeeper::close);
         store.listen(StoreListener.NONE);
+        joiners.close();
     }
 
     private void keepOnly(Map<String, Indexer> wanted) {
@@ -171,7 +177,7 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
 
     private IndexKeeper newKeeper(String name, Indexer indexer) {
         var segments = space.open(folder.resolve(name), host.random().nextLong());
-        return new IndexKeeper(new Index(indexer, segments, space, lineage, host.newLock()), space, store, log, host);
+        return new IndexKeeper(new Index(indexer, segments, space, lineage, host, joiners), space, store, log, host);
     }
 
     private void work() {

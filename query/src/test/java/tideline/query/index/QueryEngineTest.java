@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.budget.DiskBudget;
 import tideline.clock.Clock;
+import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -55,6 +57,8 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.Budget;
 import tideline.store.RocksStore;
+import tideline.store.SnapshotInstaller;
+import tideline.store.SnapshotReader;
 import tideline.store.StoreListener;
 import tideline.store.View;
 import tideline.store.run.Run;
@@ -247,6 +251,34 @@ class QueryEngineTest {
         define();
         Field large = Field.of("line", new String(array, UTF_8).replace("1]", "7]"));
         write(List.of(new Edit(Op.PUT, Merge.KEEP, new Key("c", "large"), List.of(large), List.of())));
+        assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+    }
+
+    @Test
+    void itFollowsASnapshotThatGoesOnFromCachedFiles() {
+        define();
+        ask();
+        lineage.add(new Clock(2, "source", List.of()));
+        try (RocksStore source = RocksStore.open(dir.resolve("source"), lineage)) {
+            source.apply(Blocks.encode(source.prepare(List.of(put("new", 7)), "source", new Tag(2, 1), 1), lineage));
+            List<byte[]> chunks = new ArrayList<>();
+            try (SnapshotReader reader = source.readSnapshot(ClockMap.EMPTY, new byte[0])) {
+                Stream.generate(reader::nextChunk)
+                        .takeWhile(Objects::nonNull)
+                        .forEach(chunk -> chunks.add(chunk.bytes()));
+            }
+            // With no room, a build could not finish.
+            freeBytes.set(0);
+            for (boolean isInterrupted : List.of(true, false)) {
+                try (SnapshotInstaller installer = store.stageSnapshot()) {
+                    installer.begin(source.applied());
+                    chunks.forEach(installer::add);
+                    if (!isInterrupted) {
+                        installer.install(source.applied());
+                    }
+                }
+            }
+        }
         assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
     }
 

@@ -1,5 +1,6 @@
 package tideline.store.snapshot;
 
+import java.util.List;
 import java.util.function.Supplier;
 import tideline.clock.ClockMap;
 import tideline.clock.Coverage;
@@ -7,6 +8,7 @@ import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.record.merge.PageContext;
 import tideline.store.StoreListener;
+import tideline.store.StoreListener.StagedRows;
 import tideline.store.rocks.Staging;
 import tideline.store.run.Cursor;
 
@@ -25,8 +27,9 @@ record StagedTables(Staging staging, Lineage lineage, ClockMap held, StoreListen
     void write(String name, Supplier<Cursor> rows) {
         boolean wasCached = staging.writeCached(
                 "%s-%x".formatted(name, held.hashCode()), () -> new WatchedRows(rows.get(), listener.stageFile()));
-        if (wasCached) {
-            listener.stageUnseen();
+        List<StagedRows> watchers = wasCached ? listener.stageFile() : List.of();
+        if (!watchers.isEmpty()) {
+            new WatchedRows(rows.get(), watchers).showAll();
         }
     }
 

@@ -14,6 +14,13 @@ final class WatchedRows extends Cursor {
         this.watchers = watchers.toArray(StagedRows[]::new);
     }
 
+    /** For when the watchers alone want the rows. */
+    void showAll() {
+        while (next()) {
+            // Moving on shows the row.
+        }
+    }
+
     @Override
     public boolean next() {
         boolean hasRow = rows.next();
