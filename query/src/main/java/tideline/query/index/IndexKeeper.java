@@ -137,12 +137,15 @@ final class IndexKeeper {
         });
     }
 
-    /** On the thread that applies a backlog, which is thus held to the index's pace when the background work is not. */
+    /**
+     * On the thread that applies a backlog, which is thus held to the index's pace when the background work is not. While
+     * queries come it waits for every step to be joined, or each of them would find a new step to join, and they would pile up.
+     */
     void keepUpWithBacklog() {
         attempt(() -> {
             index.changes().sift();
-            if (index.changes().heapBytes()
-                    >= (isLatelyWanted() && store.isTakingBacklog() ? 1 : space.maxSiftedBytes())) {
+            boolean isQueried = isLatelyWanted() && store.isTakingBacklog();
+            if (index.changes().heapBytes() >= (isQueried ? WORTH_JOINING_IF_WANTED_BYTES : space.maxSiftedBytes())) {
                 index.read(store::view).close();
             }
             return true;
