@@ -287,6 +287,23 @@ class DepotLinkTest extends Script {
         assertEquals(1, returning.getFirst().status().received().compacted());
     }
 
+    /** What it has fallen behind by takes about 35 s, and all that its stream has ever brought far longer. */
+    @RepeatedTest(1)
+    void whatALiveStreamBroughtInGoodTimeIsNoPartOfALaterGap() {
+        storm = new Storm(fleet, Storm.TUNING);
+        Machine train = storm.addTrains(1, "depot-1").getFirst();
+        fleet.converge();
+        for (int minute = 0; minute < 20; minute++) {
+            storm.miss(1);
+        }
+        fleet.network().setRoute(fleet.at("depot-1"), train, new Route(10, 12, 1_200));
+
+        storm.miss(11);
+        runUntilCaughtUp(train);
+
+        assertFalse(wasReported(Event.SwitchedToCompacted.class));
+    }
+
     private void gather(Tuning tuning, String... depots) {
         storm = new Storm(fleet, tuning);
         depot = fleet.at("depot-1");

@@ -42,7 +42,7 @@ public final class CompactionPolicy {
     /** Notes how a backlog is arriving. That outlives a cut, since a link that comes and goes shows little each time. */
     void observe(OptionalLong linkRate, DeltaReceiver delta) {
         bytesPerWrite = delta.bytesPerWrite().orElse(bytesPerWrite);
-        loggedWrites = delta.loggedWrites();
+        loggedWrites = delta.loggedOfGap();
         OptionalDouble cores = delta.coresWritesPerSecond();
         coresBytesPerSecond = cores.isPresent() ? (long) (cores.getAsDouble() * bytesPerWrite) : DeltaCost.UNLIMITED;
         if (linkRate.isPresent() || cores.isPresent()) {

@@ -65,6 +65,8 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
     private long loggedThrough = -1;
     private long loggedWrites;
+    private long loggedWritesWhenLevel;
+
     /** Of the messages that have been logged, duplicates and all. */
     private long sampledBytes;
 
@@ -122,8 +124,9 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
         return applyRate.writesPerSecond();
     }
 
-    long loggedWrites() {
-        return loggedWrites;
+    /** How many writes of the present gap have been logged. A live stream that falls behind begins a new gap. */
+    long loggedOfGap() {
+        return loggedWrites - loggedWritesWhenLevel;
     }
 
     boolean isFarBehind() {
@@ -210,6 +213,9 @@ final class DeltaReceiver implements Intake, Delivery.Origin {
                 if (!closed) {
                     loggedThrough = arrival.through;
                     link.logged(arrival.through, logEnd);
+                    if (!hasBacklog() && !isFarBehind()) {
+                        loggedWritesWhenLevel = loggedWrites;
+                    }
                     pace.note(context.nowMillis(), missingWrites());
                     if (arrival.backlog) {
                         applyRate.note(context.nowMillis(), loggedWrites);

@@ -6,7 +6,7 @@ import tideline.clock.ByteWriter;
 /**
  * What a receiver has measured of a delta, for the source to decide on compacting by.
  *
- * @param gapBytes the whole delta, from its verdict on
+ * @param gapBytes the whole delta, from its verdict on, or since a live stream fell behind
  * @param leftBytes what is still to come
  * @param linkBytesPerSecond which may be only a share of the source's link
  * @param coresBytesPerSecond what its cores can apply when it has them, or {@link #UNLIMITED} if they are not the limit
