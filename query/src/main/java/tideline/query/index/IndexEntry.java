@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import tideline.clock.ByteWriter;
 import tideline.query.Collation;
 import tideline.query.Value;
+import tideline.query.segment.IndexSegment;
 import tideline.query.segment.SegmentBuilder;
 
 /**
@@ -52,6 +53,12 @@ final class IndexEntry {
         if (shown[0] != FieldRow.NO_VALUE && row.hasConflicts()) {
             addConflicted(row, shown.length, out);
         }
+    }
+
+    /** Whether any record is irregular, unlisted or unread. Each has an entry that starts with its marker. */
+    static boolean hasUnorderedRecords(IndexSegment segment) {
+        byte[] first = segment.firstEntry();
+        return first.length > 0 && first[0] < CONFLICTED;
     }
 
     /** A long value's start, made one byte longer than any regular value. Equal values stay equal. */

@@ -85,7 +85,7 @@ final class IndexScan implements Candidates {
             }
         };
         visitListed(visit, visitor);
-        forEach(plan.spans(query, null), entry -> {
+        forEach(segments, plan.spans(query, null), entry -> {
             if (isTrusted(entry) && matchOf(entry) instanceof Found found) {
                 visit.accept(found);
             }
@@ -130,7 +130,7 @@ final class IndexScan implements Candidates {
     private void visitListed(Consumer<Found> visit, Visitor visitor) {
         if (query.anyConflict()) {
             FieldRow row = new FieldIndexer(plan.index()).newRow();
-            forEachOnce(plan.conflictedSpans(), entry -> {
+            forEachOnce(segments, plan.conflictedSpans(), entry -> {
                 row.clear();
                 row.read(entry.row());
                 Document document = IndexedDocument.ofRow(columns, () -> idOf(entry), row);
@@ -141,7 +141,10 @@ final class IndexScan implements Candidates {
                 }
             });
         }
-        forEachOnce(plan.unorderedSpans(), entry -> read(entry, visitor));
+        List<LiveSegment> unordered = segments.stream()
+                .filter(live -> IndexEntry.hasUnorderedRecords(live.segment()))
+                .toList();
+        forEachOnce(unordered, plan.unorderedSpans(), entry -> read(entry, visitor));
     }
 
     /** False for an entry whose place means nothing to this query, or whose record has been visited. */
@@ -183,8 +186,8 @@ final class IndexScan implements Candidates {
         }
     }
 
-    private void forEachOnce(List<Span> spans, Consumer<SegmentEntries> visit) {
-        forEach(spans, entry -> {
+    private void forEachOnce(List<LiveSegment> among, List<Span> spans, Consumer<SegmentEntries> visit) {
+        forEach(among, spans, entry -> {
             BitSet rows = visited.computeIfAbsent(entry.segment(), _ -> new BitSet());
             if (!rows.get(entry.rowNumber())) {
                 rows.set(entry.rowNumber());
@@ -193,8 +196,8 @@ final class IndexScan implements Candidates {
         });
     }
 
-    private void forEach(List<Span> spans, Consumer<SegmentEntries> visit) {
-        for (LiveSegment live : segments) {
+    private void forEach(List<LiveSegment> among, List<Span> spans, Consumer<SegmentEntries> visit) {
+        for (LiveSegment live : among) {
             views.checkpoint();
             for (var entries = new SegmentEntries(live, spans, false); entries.next(); views.checkpoint()) {
                 visit.accept(entries);

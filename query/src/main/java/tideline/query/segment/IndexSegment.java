@@ -82,6 +82,11 @@ public final class IndexSegment {
         return footer.rows().lastKey();
     }
 
+    /** Empty if it has none. */
+    public byte[] firstEntry() {
+        return footer.entries().firstKey();
+    }
+
     public BlockTableReader rows() {
         return new BlockTableReader(this, footer.rows());
     }
