@@ -46,7 +46,9 @@ record DiskImage(MemoryDisk disk, StoreImage store, List<MemoryDisk> setAside, W
         MemoryDisk damaged = disk.copy();
         int fromEnd = random.nextInt(1 + random.nextInt(segments.size()));
         try (Disk.File segment = damaged.open(segments.get(segments.size() - 1 - fromEnd))) {
-            segment.write(random.nextLong(Math.max(1, segment.size() - ZEROED_BYTES)), new byte[ZEROED_BYTES]);
+            // Mostly near the end, where the writes are that few others have.
+            long last = Math.max(0, segment.size() - ZEROED_BYTES);
+            segment.write(last - random.nextLong(1 + random.nextLong(1 + last)), new byte[ZEROED_BYTES]);
             segment.sync();
         }
         if (fromEnd == 0) {

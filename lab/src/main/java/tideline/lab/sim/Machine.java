@@ -156,7 +156,10 @@ final class Machine implements VirtualLoop.Hardware, Processors {
         image.disk().disarm();
         Arrays.fill(slowestMillis, 0);
         start();
-        loop().resume();
+        // One that had to throw its store away starts again by itself.
+        if (isUp()) {
+            loop().resume();
+        }
     }
 
     @Override

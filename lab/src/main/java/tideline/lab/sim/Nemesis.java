@@ -51,17 +51,17 @@ final class Nemesis {
     }
 
     /** Also cuts snapshots at any chunk, for long enough that the next may be of another kind or from another source. */
-    void cutSnapshots(Predicate<Message.Chunk> isCut, int usualMillis) {
+    void cutSnapshots(Predicate<Message.Chunk> isCut, int shortestMillis, int longestMillis) {
         fleet.network().eavesdrop((from, to, message) -> {
             if (message instanceof Message.Chunk chunk && isCut.test(chunk)) {
                 later(0, () -> {
                     fleet.tell(() -> "a snapshot is cut on its way to " + to);
                     List.copyOf(to.sockets()).forEach(Socket::reset);
                     later(
-                            random.nextInt(usualMillis / 2, usualMillis * 3 / 2),
+                            random.nextInt(shortestMillis, longestMillis),
                             fleet.network().isolate(to));
                     // Or the same snapshot would usually be resumed.
-                    if (random.nextBoolean()) {
+                    if (random.nextInt(4) > 0) {
                         from.kill();
                         from.start();
                     }
@@ -72,12 +72,32 @@ final class Nemesis {
 
     /** Also takes a replica out of reach again and again, as a timetable would. */
     void keepSendingAway(Machine train, int longestMillis) {
-        later(random.nextInt(longestMillis), () -> {
+        later(
+                random.nextInt(longestMillis),
+                () -> sendAway(train, random.nextInt(longestMillis), () -> keepSendingAway(train, longestMillis)));
+    }
+
+    /** Likewise, but only once it has caught up, so that what it lacks at each return is of a known age. */
+    void keepSendingAwayWhenCurrent(Machine train, int shortestMillis, int longestMillis) {
+        Runnable again = () -> keepSendingAwayWhenCurrent(train, shortestMillis, longestMillis);
+        later(random.nextInt(1_000, 3_000), () -> {
+            if (train.isUp() && train.state() == State.CURRENT) {
+                sendAway(train, random.nextInt(shortestMillis, longestMillis), again);
+            } else {
+                again.run();
+            }
+        });
+    }
+
+    /** Also damages a train's log again and again, just after it has made writes that it could not send. */
+    void keepDamagingUnsent(Machine train) {
+        later(random.nextInt(3_000, 15_000), () -> {
             Runnable back = fleet.network().isolate(train);
-            List.copyOf(train.sockets()).forEach(Socket::reset);
-            later(random.nextInt(longestMillis), () -> {
+            fleet.clients().write(train, 1 + random.nextInt(6));
+            later(random.nextInt(1_000), () -> {
+                damageLog(train).run();
                 back.run();
-                keepSendingAway(train, longestMillis);
+                keepDamagingUnsent(train);
             });
         });
     }
@@ -99,6 +119,15 @@ final class Nemesis {
 
     void stop() {
         stopped = true;
+    }
+
+    private void sendAway(Machine train, int millis, Runnable onReturn) {
+        Runnable back = fleet.network().isolate(train);
+        List.copyOf(train.sockets()).forEach(Socket::reset);
+        later(millis, () -> {
+            back.run();
+            onReturn.run();
+        });
     }
 
     private void strike(Machine victim, Machine other) {

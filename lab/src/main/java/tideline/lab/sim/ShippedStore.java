@@ -70,7 +70,8 @@ final class ShippedStore implements AuditedStore {
         host = new VirtualStoreHost(loop, machine.disk(), random, background, pilesUpBands || random.nextInt(4) == 0);
         reads = new ReadAudit(fleet.ledger());
         // The backlog's budget is also what an install may merge at once, so a small one has shards merged in parts.
-        int backlogBytes = pilesUpBands ? (isTrain ? 1_200 : 8_000) : oneOf(1_200, 8_000, 1 << 20, 1 << 20);
+        int backlogBytes =
+                pilesUpBands ? (isTrain ? 1_200 : oneOf(2_500, 8_000)) : oneOf(1_200, 8_000, 1 << 20, 1 << 20);
         var budget = new Budget(backlogBytes / oneOf(1, 2), backlogBytes, oneOf(150, 400, 2_000));
         store = new RocksStore(folder, lineage, budget, host);
         meddleLater();

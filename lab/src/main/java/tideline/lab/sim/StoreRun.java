@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import tideline.lab.fleet.Folders;
 import tideline.log.LogLimits;
 import tideline.record.Thresholds;
-import tideline.store.snapshot.Chunk;
 import tideline.sync.Tuning;
 
 /**
@@ -78,30 +77,47 @@ final class StoreRun {
         fleet.machines().forEach(machine -> fleet.tell(() -> machine.settings() + " " + machine.limits()));
 
         Nemesis nemesis = new Nemesis(fleet, chooseFaults());
-        if (emphasis == Emphasis.SALVAGE) {
-            nemesis.strikeAtRandom(3_000);
-            depots.subList(1, depots.size()).forEach(depot -> nemesis.keepSeparating(depots.getFirst(), depot));
-        } else {
-            int longestAbsenceMillis = reclaimAfterMillis * (emphasis == Emphasis.PREPARED_SNAPSHOTS ? 1 : 3);
-            nemesis.strikeAtRandom(emphasis == Emphasis.NONE ? oneOf(1_500, 5_000) : 15_000);
-            switch (emphasis) {
-                case PREPARED_SNAPSHOTS ->
-                    nemesis.cutSnapshots(
-                            chunk -> WatchedInstaller.kindOf(chunk.bytes()) == Chunk.Kind.SHARD_PAGE
-                                    && random.nextInt(5) == 0,
-                            reclaimAfterMillis);
-                default ->
-                    nemesis.cutSnapshots(
-                            _ -> random.nextInt(emphasis == Emphasis.JOINS ? 100 : 15) == 0,
-                            oneOf(500, 4_000, reclaimAfterMillis));
+        // One train stays, since a depot reclaims only what some peer holds.
+        List<Machine> leaving = trains.subList(1, trains.size());
+        switch (emphasis) {
+            case SALVAGE -> aimAtSalvage(nemesis, depots, trains);
+            case PREPARED_SNAPSHOTS -> aimAtBands(nemesis, leaving);
+            case JOINS -> aimAtLongAbsences(nemesis, leaving, 15_000, 100);
+            case NONE -> {
+                aimAtLongAbsences(nemesis, leaving, oneOf(1_500, 5_000), 15);
+                nemesis.lieInWait();
             }
-            // One stays, since a depot reclaims only what some peer holds.
-            trains.subList(1, trains.size()).forEach(train -> nemesis.keepSendingAway(train, longestAbsenceMillis));
-        }
-        if (emphasis == Emphasis.NONE) {
-            nemesis.lieInWait();
         }
         new FaultsUnderLoad(fleet).run(nemesis);
+    }
+
+    /** A gap in a log matters if unsent writes follow it, and the next depot never had what it held. */
+    private void aimAtSalvage(Nemesis nemesis, List<Machine> depots, List<Machine> trains) {
+        nemesis.strikeAtRandom(3_000);
+        depots.subList(1, depots.size()).forEach(depot -> nemesis.keepSeparating(depots.getFirst(), depot));
+        trains.forEach(nemesis::keepDamagingUnsent);
+    }
+
+    /**
+     * A prepared snapshot goes on as a whole one only if, between the two, the reclaimed map passes the train's map and
+     * not the snapshot's. So both absences are about as long as a removal is kept, or a little less.
+     */
+    private void aimAtBands(Nemesis nemesis, List<Machine> leaving) {
+        nemesis.strikeAtRandom(15_000);
+        BandWatcher bands = new BandWatcher();
+        nemesis.cutSnapshots(
+                chunk -> bands.beginsLaterBand(chunk.bytes()) && random.nextInt(4) > 0,
+                reclaimAfterMillis * 4 / 5,
+                reclaimAfterMillis * 11 / 10);
+        leaving.forEach(
+                train -> nemesis.keepSendingAwayWhenCurrent(train, reclaimAfterMillis * 2 / 3, reclaimAfterMillis));
+    }
+
+    private void aimAtLongAbsences(Nemesis nemesis, List<Machine> leaving, int faultGapMillis, int chunksToACut) {
+        nemesis.strikeAtRandom(faultGapMillis);
+        int cutMillis = oneOf(500, 4_000, reclaimAfterMillis);
+        nemesis.cutSnapshots(_ -> random.nextInt(chunksToACut) == 0, cutMillis / 2, cutMillis * 3 / 2);
+        leaving.forEach(train -> nemesis.keepSendingAway(train, 3 * reclaimAfterMillis));
     }
 
     private List<Fault> chooseFaults() {

@@ -47,7 +47,7 @@ final class VirtualStoreHost implements StoreHost {
         this.disk = disk;
         this.random = random;
         this.background = background;
-        this.nanosPerLook = TimeUnit.SECONDS.toNanos(isSlow ? 20 : 0);
+        this.nanosPerLook = TimeUnit.SECONDS.toNanos(isSlow ? 1_000 : 0);
     }
 
     @Override

@@ -10,9 +10,6 @@ import tideline.store.snapshot.Chunk;
 
 /** Notes which of the shipped installer's paths a run reaches. */
 final class WatchedInstaller implements SnapshotInstaller {
-    /** See {@link Chunk}. */
-    private static final int KIND_OFFSET = 1;
-
     private final SnapshotInstaller installer;
     private final Tally tally;
     private final Runnable onInstall;
@@ -27,10 +24,6 @@ final class WatchedInstaller implements SnapshotInstaller {
         this.closer = closer;
     }
 
-    static Chunk.Kind kindOf(byte[] chunk) {
-        return Chunk.Kind.values()[chunk[KIND_OFFSET]];
-    }
-
     @Override
     public void begin(ClockMap map, ClockMap floor) {
         tally.countIf(last == Chunk.Kind.SHARD_PAGE, Milestone.CUT_INSIDE_A_SHARD);
@@ -43,7 +36,7 @@ final class WatchedInstaller implements SnapshotInstaller {
     @Override
     public void add(byte[] chunk) {
         installer.add(chunk);
-        Chunk.Kind kind = kindOf(chunk);
+        Chunk.Kind kind = Chunk.parse(chunk).kind();
         kinds.add(kind);
         last = kind == Chunk.Kind.PART ? last : kind;
     }

@@ -40,7 +40,7 @@ public record Chunk(Kind kind, long snapshot, long number, byte[] payload) {
         return 2 + Long.BYTES + new ByteWriter().varLong(number).size() + Integer.BYTES;
     }
 
-    static Chunk parse(byte[] bytes) {
+    public static Chunk parse(byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
         MalformedException.unless(end > 0, "chunk is too short");
         MalformedException.unless(
