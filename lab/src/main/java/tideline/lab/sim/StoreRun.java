@@ -147,10 +147,12 @@ final class StoreRun {
                 oneOf(0, 45_000),
                 readBytes == 500 ? oneOf(0, 2_000) : 0));
         fleet.prepareSnapshots(emphasis == Emphasis.PREPARED_SNAPSHOTS || random.nextBoolean());
-        fleet.clients().use(oneOf(4, 8, 20), emphasis == Emphasis.JOINS ? 200 : oneOf(10, 100, 300));
+        // A value comes back from a band only if its record is made, deleted and left alone, all within seconds.
+        boolean isFleeting = emphasis == Emphasis.PREPARED_SNAPSHOTS && random.nextInt(4) > 0;
+        fleet.clients().use(isFleeting ? 2 : oneOf(4, 8, 20), emphasis == Emphasis.JOINS ? 200 : oneOf(10, 100, 300));
         fleet.clients().shapeEdits(oneOf(3, 8), oneOf(3, 10));
-        if (random.nextInt(3) > 0) {
-            fleet.clients().moveOn(oneOf(5, 15));
+        if (isFleeting || random.nextInt(3) > 0) {
+            fleet.clients().moveOn(isFleeting ? 2 : oneOf(5, 15));
         }
         if (random.nextBoolean()) {
             fleet.clients().useIndexes();
