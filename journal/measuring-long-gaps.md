@@ -26,10 +26,30 @@ so the 45-second rule decides as it would there. That reproduces bytes and decis
 - **We guessed that one web server could feed 85 machines.** It sent 200 MB/s, and they need 600 GB. Ten mirrors did it.
 - **A time limit of our own ended a full-size preparation just short of its end**, and that run gave no figures. With the depot's prepared snapshots it takes 10 to 14 minutes, where it had taken 8.
 - **Linked copies hold on to disk.** A train that takes 644 million writes one by one rewrites its whole store, while the folder that it was copied from keeps the old files. That filled the machine's 80 GB
-  in the one full-size run with `--catch-up exact`. It needs about 100.
+  in the first full-size run with `--catch-up exact`. With `--one-departure` that trial now deletes the folder that it was copied from, and `--history` can keep the history in memory. The second run finished with 5 GB free.
 - **Faults spaced by bytes began before the switch to compacted**, so they measured the delta. They now wait for it, and `--early-faults` is the old way.
 - **A depot's cost while no train returns is a poor baseline.** In the rehearsal it was higher than its cost during the returns, we think because a depot that has just started is compiling and
   compacting. So the published figure counts all that the depot did.
+
+## The rule that counts the train's cores, at full size
+
+The old rule left 90 minutes as a delta, which took 48 to 80 s. We ran seven gaps at `62efa03`, and [all were under 46 s](../BENCHMARKS.md#time-and-bytes-against-the-length-of-the-outage).
+Preparing took 11 minutes, the seven trials 13, and the exact one 5.
+
+    bin/tideline bench gaps --assets 100000000 --keep kept --history /dev/shm/history --one-departure --no-digest --gaps 6h,3h,120m,90m,75m,60m,30m
+
+| gap | the limit that the depot named | its forecast for the rest, write by write, s | compacted, s | writes that came one by one, millions | longest pause on the link, s |
+|---|---|---|---|---|---|
+| 3 hours | not kept | | | 10.8 | 8.1 |
+| 2 hours | the link, at 332 Mbit/s | 74 | 27 | 8.9 | 5.2 |
+| 90 minutes | the link, at 303 Mbit/s | 54 | 23 | 19.5 | 5.4 |
+| 75 minutes | the cores, at 201 Mbit/s | 57 | 28 | 20.6 | 3.7 |
+
+We matched those lines of the log to the trials by their times. The forecasts for a compacted transfer were about right.
+
+- **The time does not rise with the gap.** An hour takes 39 s and 75 minutes take 29, because the customer wants every write wherever that takes under 45 s.
+- **The link stands idle for 4 to 8 s near the end of a compacted transfer.** The train's cores are full throughout, so we take it that they are still merging what has come. Three hours took 44.8 s, where an earlier commit took 38.2. With one run of each we cannot say whether that is the code or the machine.
+- **A rehearsal at a hundredth cannot try this rule,** since its cores are never the limit. It also made six hours look like a compacted transfer. At full size the log no longer reached back that far, and it was a snapshot.
 
 ## What the benchmarks flatter
 
