@@ -304,6 +304,27 @@ class DepotLinkTest extends Script {
         assertFalse(wasReported(Event.SwitchedToCompacted.class));
     }
 
+    /** It starts beside a crowd of lagging live streams, and shorter gaps then displace it until that crowd is long gone. */
+    @RepeatedTest(1)
+    void aShareThatATrainGotBeforeItWasMadeToWaitIsNotTakenForItsOwnLink() {
+        gather(Storm.TUNING, "depot-1");
+        List<Machine> longest = storm.addTrains(1, "depot-1");
+        List<Machine> shorter = storm.addTrains(30, "depot-1");
+        fleet.converge();
+        storm.leave(longest);
+        storm.miss(30);
+        storm.leave(shorter);
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+        storm.miss(8);
+
+        storm.bringBack(longest, 0);
+        fleet.runFor(ofSeconds(8));
+        storm.bringBack(shorter, 0);
+        storm.awaitAllCurrent();
+
+        assertFalse(wasReported(Event.SwitchedToCompacted.class));
+    }
+
     private void gather(Tuning tuning, String... depots) {
         storm = new Storm(fleet, tuning);
         depot = fleet.at("depot-1");

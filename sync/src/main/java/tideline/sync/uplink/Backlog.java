@@ -15,6 +15,9 @@ final class Backlog {
     /** From one period to the next, at least, so that a moment's stall does not let others in. */
     private static final double WEIGHT_KEPT = 0.6;
 
+    /** Long enough for a peer's measure of its link to rise to a new rate. */
+    private static final long REMEASURING_MILLIS = 5_000;
+
     final Sender sender;
 
     /** When its peer began to catch up, which may have been on an earlier stream or link. */
@@ -26,6 +29,7 @@ final class Backlog {
     private long countedBytes;
     private double bytesPerSecond;
     private double weight = 1;
+    private long millisUntilRemeasured;
 
     /** From 1, or 0 while it is running. */
     private int place;
@@ -60,6 +64,9 @@ final class Backlog {
     }
 
     void run(boolean runs) {
+        if (running && !runs) {
+            millisUntilRemeasured = REMEASURING_MILLIS;
+        }
         running = runs;
         ranWholePeriod &= runs;
     }
@@ -69,6 +76,12 @@ final class Backlog {
         long before = countedBytes;
         countedBytes = deliveredBytes();
         bytesPerSecond = (countedBytes - before) * 1000.0 / periodMillis;
+        millisUntilRemeasured -= ranWholePeriod ? periodMillis : 0;
+    }
+
+    /** A peer measures only while bytes arrive. So after a wait it still reports the share that it had before that. */
+    boolean hasFreshRate() {
+        return running && millisUntilRemeasured <= 0;
     }
 
     boolean ranWholePeriod() {

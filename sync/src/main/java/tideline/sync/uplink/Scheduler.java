@@ -130,15 +130,14 @@ public final class Scheduler {
     }
 
     /**
-     * How fast a peer's link would carry a backlog if no other were being sent. Empty while the peer is waiting, when
-     * there is nothing to tell it by.
+     * How fast a peer's link would carry a backlog if no other were being sent. Empty while there is nothing to tell
+     * it by, because the peer is waiting or has only just been let go on.
      *
      * @param measured in bytes a second, by the peer, which cannot tell its own link from a share of the depot's
      */
     public OptionalDouble ownLinkRate(Peer peer, double measured) {
-        boolean waits = ranked.stream()
-                .anyMatch(each -> !each.isRunning() && each.sender.peer().equals(peer));
-        return waits ? OptionalDouble.empty() : OptionalDouble.of(link.ownRate(measured));
+        boolean isUnknown = ranked.stream().anyMatch(each -> each.sender.peer().equals(peer) && !each.hasFreshRate());
+        return isUnknown ? OptionalDouble.empty() : OptionalDouble.of(link.ownRate(measured));
     }
 
     public Status.Uplink describe() {
