@@ -16,6 +16,7 @@ final class IndexFeed implements StoreListener {
     private final Runnable wake;
     private final AtomicBoolean definitionsChanged = new AtomicBoolean();
     private volatile List<IndexKeeper> keepers = List.of();
+    private volatile Runnable awaitQueuedQueries = () -> {};
     private volatile boolean isStagingInstalled;
 
     IndexFeed(Runnable wake) {
@@ -25,6 +26,10 @@ final class IndexFeed implements StoreListener {
     /** A step that is under way may miss them. */
     void feedOnly(Collection<IndexKeeper> wanted) {
         keepers = List.copyOf(wanted);
+    }
+
+    void yieldTo(Runnable queuedQueries) {
+        awaitQueuedQueries = queuedQueries;
     }
 
     /** Whether they may have changed since the last call. */
@@ -53,6 +58,9 @@ final class IndexFeed implements StoreListener {
         }
         if (hasWork) {
             wake.run();
+        }
+        if (areRemote && keepers.stream().anyMatch(IndexKeeper::isQueriedInBacklog)) {
+            awaitQueuedQueries.run();
         }
     }
 

@@ -101,6 +101,10 @@ final class IndexKeeper {
         return unwantedNanos() < LATELY_NANOS;
     }
 
+    boolean isQueriedInBacklog() {
+        return isLatelyWanted() && store.isTakingBacklog() && index.state().isBuilt();
+    }
+
     /** Cheap enough to ask at each of the store's steps. */
     boolean hasWork() {
         return index.changes().heapBytes() >= worthJoiningBytes()
@@ -144,8 +148,8 @@ final class IndexKeeper {
     void keepUpWithBacklog() {
         attempt(() -> {
             index.changes().sift();
-            boolean isQueried = isLatelyWanted() && store.isTakingBacklog();
-            if (index.changes().heapBytes() >= (isQueried ? WORTH_JOINING_IF_WANTED_BYTES : space.maxSiftedBytes())) {
+            if (index.changes().heapBytes()
+                    >= (isQueriedInBacklog() ? WORTH_JOINING_IF_WANTED_BYTES : space.maxSiftedBytes())) {
                 index.read(store::view).close();
             }
             return true;

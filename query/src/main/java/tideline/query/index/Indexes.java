@@ -102,6 +102,10 @@ final class Indexes implements DiskBudget.Holder, AutoCloseable {
         }
     }
 
+    void yieldTo(Runnable queuedQueries) {
+        feed.yieldTo(queuedQueries);
+    }
+
     void wake() {
         task.request();
     }

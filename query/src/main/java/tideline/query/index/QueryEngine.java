@@ -49,6 +49,15 @@ public final class QueryEngine implements AutoCloseable {
         disk.register(indexes);
     }
 
+    /**
+     * Between the steps of a backlog an index is level, and queries are quick. So while they come, the backlog waits there.
+     *
+     * @param queuedQueries returns once those that are waiting for their turn have begun, and in any case soon
+     */
+    public void yieldTo(Runnable queuedQueries) {
+        indexes.yieldTo(queuedQueries);
+    }
+
     /** The indexes that the store defines at this moment. */
     public List<IndexStatus> refreshIndexes() {
         indexes.refresh();

@@ -52,6 +52,7 @@ final class Queries {
         this.lineage = node.storage().lineage();
         this.engine = engine;
         this.scheduler = scheduler;
+        engine.yieldTo(scheduler::awaitQueued);
     }
 
     Response query(Call call) throws IOException {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.budget.HeapShare;
@@ -33,6 +34,7 @@ final class ReadScheduler {
     static final int MAX_STREAMED = 64;
 
     private static final long MAX_BUFFERED_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final Duration LONGEST_YIELD = Duration.ofMillis(200);
     private static final long MAX_BUFFERED_BYTES = 64 << 20;
     private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -126,6 +128,17 @@ final class ReadScheduler {
         }
     }
 
+    /** Waits briefly, until the short reads that are queued now have begun. */
+    void awaitQueued() {
+        try {
+            if (buffering.hasQueuedThreads() && buffering.tryAcquire(LONGEST_YIELD.toNanos(), TimeUnit.NANOSECONDS)) {
+                buffering.release();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     /** For a read that is usually long. */
     void stream(Reading reading, Request request, OutputStream client) throws IOException {
         try (var out = SpooledOutput.streaming(spools, request, client)) {
@@ -146,7 +159,7 @@ final class ReadScheduler {
         try (var out = SpooledOutput.withheld(spools, request, client)) {
             try {
                 request.acquire(buffering);
-                read(reading, new PacedViews(views, new Buffering(out, System.nanoTime())), out);
+                read(reading, new PacedViews(views, new Buffering(out)), out);
             } finally {
                 request.release(buffering);
             }
@@ -222,10 +235,23 @@ final class ReadScheduler {
         }
     }
 
-    /** A buffered read never pauses. It is abandoned instead. */
-    private record Buffering(SpooledOutput out, long startNanos) implements PacedView.Pace {
+    /**
+     * A buffered read never pauses. It is abandoned instead. Its time runs from its first check, since one that has merely
+     * waited for an index would gain nothing by starting again, and would have the store flushed.
+     */
+    private static final class Buffering implements PacedView.Pace {
+        private final SpooledOutput out;
+        private boolean hasBegun;
+        private long startNanos;
+
+        Buffering(SpooledOutput out) {
+            this.out = out;
+        }
+
         @Override
         public void requireWanted() throws IOException {
+            startNanos = hasBegun ? startNanos : System.nanoTime();
+            hasBegun = true;
             if (out.spooledBytes() > MAX_BUFFERED_BYTES || System.nanoTime() - startNanos > MAX_BUFFERED_NANOS) {
                 throw new SpooledOutput.OverflowException();
             }
