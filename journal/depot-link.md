@@ -1,0 +1,87 @@
+# Scheduling a depot's link
+
+**The problem.** Every early run gave a depot a link without limit. With 500 Mbit/s for all its trains, `0424b4a` served 39 returning trains at once: the median took 72 s and the last 83.
+Thirteen took their share for a slow link of their own, switched to compacted, and were no quicker for it. A second depot had room for half of that time, and nobody went there.
+
+[docs/depot-link.md](../docs/depot-link.md) describes what was built, and [BENCHMARKS.md](../BENCHMARKS.md#when-the-depots-link-is-the-narrow-one) has the runs. This page says why, and what went wrong.
+
+An earlier set of runs, in the simulator and on real machines, guided the commits from `0f49df1` to `62efa03`. **Its figures were not kept.** Everything here was measured again afterwards.
+
+## Which backlog goes first?
+
+Five rules were built, and `1711204` has them all, with the driver `lab/StormComparison.java`. `bedd827` removed the losers. To repeat the comparison, compile that driver and the test class `Storm`
+against the jars of `1711204`, and run it with `-Dtideline.rule=RULE -Dseed=7100` and the arguments `one,two,evening,mixed,slow 5`.
+
+It simulates 39 trains with a 250th of the bytes, and no uploads. Each cell is in seconds to current, and is the mean over five seeds.
+
+| case | figure | `equal` shares | plain `queue` | `shortest` first | size less a `linear` credit for age | size divided by age (`aged`, chosen) |
+|---|---|---|---|---|---|---|
+| `one`: equal gaps, back within 10 s | median | 69.1 | 38.2 | 38.3 | 38.2 | 38.2 |
+| | worst | 70.4 | 71.3 | 71.7 | 71.3 | 71.3 |
+| `two`: the same, with an idle second depot | median | 69.3 | 19.5 | 19.5 | 19.5 | 19.5 |
+| | worst | 70.5 | 32.2 | 32.2 | 32.2 | 32.2 |
+| `mixed`: gaps of 2 to 26 minutes, back within 10 s | median | 78.7 | 53.5 | 34.2 | 35.1 | 32.7 |
+| | worst | 105.2 | 106.0 | 107.9 | 106.8 | 107.7 |
+| `evening`: gaps of 5 to 65 minutes, back within 250 s | median | 37.3 | 38.9 | 34.1 | 36.0 | 35.6 |
+| | worst | 96.6 | 82.2 | 101.9 | 87.2 | 85.9 |
+| `slow`: a quarter are on slow links | median | 56.2 | 40.4 | 39.2 | 39.7 | 39.3 |
+| | worst | 79.8 | 133.0 | 134.8 | 133.9 | 135.3 |
+
+- **Having a queue at all is most of the gain.** It nearly halves the median and costs the last train a second. It also tells a train how long it will wait, without which none would move to the other depot.
+- **A plain queue loses when gaps differ,** since a short gap waits behind long ones.
+- **Shortest first loses when trains keep coming.** The longest gap is passed over, and takes 1.24 times as long as in a plain queue. With ageing that is 1.05.
+- **The two ways of ageing cannot be told apart** with five seeds. Dividing needs one constant, where the credit also needs a scale of bytes.
+- **Every queue loses for slow trains.** They would take almost nothing from the link if they started at once, but the depot cannot know that until it has served them. We left that as a limit.
+
+On real processes, in the evening return at a tenth of its size, the chosen rule's worst was 78 s and a plain queue's 88. That is one run of each, and the simulator expects the opposite order, so we read it only as "no worse".
+
+## How many at once?
+
+The depot runs a multiple of the number of backlogs that just fills its link. The same commit takes that multiple as `-Dtideline.gain`.
+
+| | 1.0 | 1.4 (chosen) | 2.0 | 3.0 |
+|---|---|---|---|---|
+| `one`, median | 39.2 | 38.2 | 40.6 | 41.0 |
+| `one`, worst | 77.4 | 71.3 | 70.3 | 70.5 |
+| `slow`, worst | 195.1 | 135.3 | 132.5 | 130.0 |
+| `halved` (the link loses half its rate), median | 53.4 | 53.0 | 53.0 | 64.3 |
+| `halved`, most trains wrongly compacted in a run | 0 | 0 | 1 | 11 |
+
+With no surplus the link stands partly idle. With too much, each train's share is so small that it passes for a slow link.
+
+## Telling a share from a slow link
+
+This was the hard part. A train can measure only the rate that it gets, and the depot must judge whether that is the train's own limit. If it is wrong one way, load causes a compacted transfer. If it is wrong the other way, a train on a weak radio waits for minutes.
+Three faults were found after `62efa03`, and each now has a case in `DepotLinkTest` that fails without its mend.
+
+| how we knew | the fault | the mend |
+|---|---|---|
+| A review, in the simulator: a slow train took 541 s in place of 80. | Any four lagging live streams counted as a crowd that fills the link, even on weak links of their own. Nobody was then compacted. | `a57a96e`: they count only if they outnumber those that keep up, or carry half of the peak rate. |
+| A connected train came compacted, with 22 s to go, in `shared-uplink-slow.rig`. | Its "gap" counted all that its live stream had ever brought, so it always passed 45 s. | `ab1e470`: a gap begins when the stream falls behind. |
+| One train came compacted after twenty minutes out, "at 10.4 Mbit/s", while the depot was sending it 59. | It had run for some moments beside 39 lagging streams, and then waited for most of a minute. A train measures only while bytes arrive, so it still reported that old share. | `cedd3f9`: after any wait, a backlog runs for five seconds before its rate is believed. |
+
+For the last, we first doubted only backlogs that had been seen running beside a crowd. The new test still failed, and so we dropped the condition.
+
+## Moving to a depot that has nothing
+
+The same review found a broken promise. Two depots that were parted from a third, but saw each other, were both `current`. Having nothing to send, they quoted no wait. Thirteen of twenty trains left the only depot that had their backlog, and said `current` without it.
+Since `a57a96e` the enquiry names a map that the train's own depot has announced, and only a depot that holds it answers. It is the earliest map that the train has yet to meet, because the latest is often too fresh for any other depot to have.
+
+## What the real runs showed that the simulator had not
+
+**Connected trains lag for longer than before:** a p99 of 36 s, against 14.5. The uploads of the returning trains are now all in within four seconds, and each of the other depot's 39 trains must be sent all of them before any newer write. That is 37 s of its link.
+Before, the uploads probably trickled in, with live writes between them. We have not confirmed that.
+
+**A full link can still silence a connection.** In three runs, three connected trains got no byte for ten seconds while 39 lagging streams shared the link, and had to link again. That looks like TCP backing off after repeated losses.
+Lagging streams could be let through a few at a time, as backlogs are. We have not built that.
+
+**Uncapped depots queue trains.** In `storm-240.rig`, 21 of 70 trains were queued and moved, and the storm was slower than before. The machines were 68% busy, and when more transfers start on busy machines, each slows down just as it would on a full link.
+That is our guess at the cause. The next step is to run both commits on the same machines, and then to believe in a full link only if the trains report that they were waiting for bytes.
+
+### The yard
+
+With the 39 trains as neighbours, 141 MB crossed between them and their depot in place of 4,941. But the worst train took 65 s, as long as without neighbours.
+The fetcher was current after 20 s, and most of the others within 45 s of the first return. The last seven were slower by 20 s. Two of them were on the one machine that stayed full throughout, and at least two more followed one of those.
+
+Twice, the fetcher's children all left it together, because it "can no longer serve". Its machine was full, and we suppose that it had logged nothing for three seconds. The orphans then all saw the same parent with room, and 25 of them opened streams from it within a tenth of a second.
+The tree settled within seconds each time. A parent that served only the children that it has taken on would avoid that rush. Trains with four cores each may never meet it, but we have not shown that.
