@@ -80,7 +80,7 @@ That is our guess at the cause. The next step is to run both commits on the same
 
 ### The yard
 
-With the 39 trains as neighbours, 141 MB crossed between them and their depot in place of 4,941. But the worst train took 65 s, as long as without neighbours.
+With the 39 trains as neighbours, 267 MB crossed their depot's link in the storm, in place of 4,041. But the worst train took 65 s, as long as without neighbours.
 The fetcher was current after 20 s, and most of the others within 45 s of the first return. The last seven were slower by 20 s. Two of them were on the one machine that stayed full throughout, and at least two more followed one of those.
 
 Twice, the fetcher's children all left it together, because it "can no longer serve". Its machine was full, and we suppose that it had logged nothing for three seconds. The orphans then all saw the same parent with room, and 25 of them opened streams from it within a tenth of a second.
