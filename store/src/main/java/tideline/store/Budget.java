@@ -19,7 +19,6 @@ public record Budget(long flushBytes, long backlogBytes, int pageBytes) {
     static Budget forHeap(long heapBytes) {
         long backlogBytes = Math.clamp(
                 Math.min(HeapShare.RUNS.bytesOf(heapBytes) / 2, (heapBytes - FIXED_BYTES) / 4), 8 * MIB, 768 * MIB);
-        backlogBytes = Long.getLong("x.backlog", backlogBytes / MIB) * MIB;
         return new Budget(Math.min(Math.min(heapBytes / 24, backlogBytes / 4), 48 * MIB), backlogBytes, 4 << 20);
     }
 

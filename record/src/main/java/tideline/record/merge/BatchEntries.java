@@ -14,9 +14,7 @@ public final class BatchEntries {
     private record Layout(int kind, int fields, byte[] names) {
         static Layout of(Shape shape) {
             ByteWriter names = new ByteWriter();
-            // Gives wrong answers. It shows the most that a dictionary of names could gain.
-            boolean tiny = Boolean.getBoolean("x.tiny") && shape.merge() == tideline.record.Merge.LATEST;
-            shape.names().forEach(name -> Slice.of(tiny ? name.substring(0, 1) : name).writeTo(names));
+            shape.names().forEach(name -> Slice.of(name).writeTo(names));
             return new Layout(
                     Entries.kindOf(shape.op(), shape.merge()), shape.names().size(), names.toBytes());
         }

@@ -32,7 +32,7 @@ final class Tuning implements AutoCloseable {
                         .setBlockCache(cache)
                         .setFilterPolicy(filter))
                 .setOptimizeFiltersForHits(true)
-                .setCompressionType(Boolean.getBoolean("x.raw") ? CompressionType.NO_COMPRESSION : CompressionType.LZ4_COMPRESSION)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setLevel0FileNumCompactionTrigger(Compaction.Threshold.STEADY.files())
                 .setMaxBytesForLevelBase(Compaction.Threshold.STEADY.bytes())
                 .setTargetFileSizeBase(32 * MIB)

@@ -40,7 +40,7 @@ public final class Fold {
     private static void add(Batch batch, Pile pile) {
         BatchEntries entries = new BatchEntries(batch);
         byte[][] prefixes = batch.shapes().stream()
-                .map(shape -> Keys.of(Boolean.getBoolean("x.tiny") ? shape.collection().substring(0, 1) : shape.collection(), ""))
+                .map(shape -> Keys.of(shape.collection(), ""))
                 .toArray(byte[][]::new);
         for (int row = 0; row < batch.size(); row++) {
             pile.startRow();

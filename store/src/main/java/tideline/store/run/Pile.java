@@ -47,9 +47,6 @@ final class Pile {
         keyStarts[size] = keys.size();
         stateStarts[size] = states.size();
         KeyOrder order = new KeyOrder(keys.buffer(), keyStarts, size);
-        if (ONE_PASS) {
-            return inOnePass(order);
-        }
         // Settling each key's state first tells how large the run will be, which spares it a copy.
         if (parts.length < 4 * order.distinctKeys()) {
             parts = new int[4 * keyStarts.length];
@@ -74,69 +71,6 @@ final class Pile {
         states.clear();
         size = 0;
         return run;
-    }
-
-    private static final boolean ONE_PASS = Boolean.getBoolean("x.onePass");
-    private static final int ROWS_FETCHED_AT_ONCE = 64;
-    private final ByteWriter sorted = new ByteWriter();
-    private int[] bounds = {};
-
-    @SuppressWarnings("UnusedVariable")
-    private int fetched;
-
-    private Run inOnePass(KeyOrder order) {
-        if (bounds.length <= 2 * size) {
-            bounds = new int[2 * keyStarts.length];
-        }
-        int bound = 0;
-        for (int place = 0, fetchedUntil = 0; place < size; place++) {
-            if (place >= fetchedUntil) {
-                fetchedUntil = Math.min(size, place + ROWS_FETCHED_AT_ONCE);
-                fetch(order, place, fetchedUntil);
-            }
-            int row = order.rowAt(place);
-            bounds[bound++] = sorted.size();
-            sorted.raw(keys.buffer(), keyStarts[row], keyStarts[row + 1] - keyStarts[row]);
-            bounds[bound++] = sorted.size();
-            if (order.hasKeyOfNext(place)) {
-                joined.clear();
-                place--;
-                do {
-                    if (++place >= fetchedUntil) {
-                        fetchedUntil = Math.min(size, place + ROWS_FETCHED_AT_ONCE);
-                        fetch(order, place, fetchedUntil);
-                    }
-                    row = order.rowAt(place);
-                    joined.raw(states.buffer(), stateStarts[row], stateStarts[row + 1] - stateStarts[row]);
-                } while (order.hasKeyOfNext(place));
-                Entries.reduce(joined.buffer(), 0, joined.size(), sorted);
-            } else {
-                sorted.raw(states.buffer(), stateStarts[row], stateStarts[row + 1] - stateStarts[row]);
-            }
-        }
-        int rowBytes = bounds[bound] = sorted.size();
-        for (int i = 0; i <= bound; i++) {
-            sorted.fixedInt(bounds[i]);
-        }
-        Run run = new Run(sorted.toBytes(), rowBytes, bound / 2, (long) keyStarts[size] + stateStarts[size]);
-        sorted.clear();
-        keys.clear();
-        states.clear();
-        size = 0;
-        return run;
-    }
-
-    /** Nothing here waits for anything else, so the processor has all these cache misses under way at once. */
-    private void fetch(KeyOrder order, int from, int until) {
-        byte[] keyBytes = keys.buffer();
-        byte[] stateBytes = states.buffer();
-        int sum = 0;
-        for (int place = from; place < until; place++) {
-            int row = order.rowAt(place);
-            int last = Math.max(0, stateStarts[row + 1] - 1);
-            sum += keyBytes[keyStarts[row]] + stateBytes[Math.min(last, stateStarts[row])] + stateBytes[last];
-        }
-        fetched = sum;
     }
 
     /** Adds the merged state of the rows that share a key to {@link #states}, and returns the last one's place. */
