@@ -11,16 +11,19 @@
 
   <!-- One module to a layer, lowest first. -->
   <modules>
-    <module>budget</module>
+    <module>base</module>
+    <module>testkit</module>
     <module>clock</module>
     <module>record</module>
     <module>log</module>
+    <module>store-api</module>
     <module>store</module>
     <module>query</module>
     <module>sync</module>
     <module>server</module>
     <module>client</module>
     <module>cli</module>
+    <module>simulator</module>
     <module>lab</module>
   </modules>
 

@@ -8,6 +8,7 @@
   <description>Tags, clock maps, lineage, stamps and the verdict. No IO.</description>
 
   <dependencies>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-base</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
   </dependencies>
 </project>

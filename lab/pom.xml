@@ -5,10 +5,11 @@
   <parent><groupId>tideline</groupId><artifactId>tideline</artifactId><version>0.1.0</version></parent>
 
   <artifactId>tideline-lab</artifactId>
-  <description>Simulator, fleet rig, history checker and benchmarks.</description>
+  <description>Fleet rig, history checker and benchmarks.</description>
 
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-cli</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-simulator</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-rng-sampling</artifactId><version>1.6</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
@@ -21,7 +22,6 @@
     <dependency><groupId>org.seleniumhq.selenium</groupId><artifactId>selenium-support</artifactId><version>4.53.0</version><scope>test</scope></dependency>
     <dependency><groupId>com.networknt</groupId><artifactId>json-schema-validator</artifactId><version>2.0.8</version><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId></dependency>
-    <dependency><groupId>com.code-intelligence</groupId><artifactId>jazzer-junit</artifactId></dependency>
   </dependencies>
 
   <!-- bin/tideline runs what is in target/lib. -->
@@ -61,7 +61,8 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
               <stripVersion>true</stripVersion>
-              <excludeGroupIds>tideline,org.rocksdb,io.netty,org.bouncycastle,com.github.luben,org.slf4j</excludeGroupIds>
+              <excludeGroupIds>org.rocksdb,io.netty,org.bouncycastle,com.github.luben,org.slf4j</excludeGroupIds>
+              <excludeArtifactIds>tideline-base,tideline-clock,tideline-record,tideline-log,tideline-store-api,tideline-store,tideline-query,tideline-sync,tideline-server,tideline-client,tideline-cli</excludeArtifactIds>
             </configuration>
           </execution>
         </executions>

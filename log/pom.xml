@@ -9,5 +9,6 @@
 
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-record</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -8,7 +8,6 @@
   <description>Writes, the merge rules and the block codec.</description>
 
   <dependencies>
-    <dependency><groupId>tideline</groupId><artifactId>tideline-budget</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-clock</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>

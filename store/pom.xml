@@ -8,7 +8,7 @@
   <description>Merged state in RocksDB, bulk apply and snapshots.</description>
 
   <dependencies>
-    <dependency><groupId>tideline</groupId><artifactId>tideline-record</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-store-api</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>

@@ -2,6 +2,9 @@ package tideline.clock;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 
 /**
  * One run of one writer. Its id is random, because a restored disk cannot tell that it is not merely restarting.

@@ -8,13 +8,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 
 /**
  * A set of writes with no holes, named by its heads: the last write of each clock that no later clock accounts for.
  * That is one entry a writer however often it restarted, and one more for each fork not yet joined.
  *
  * <p>Immutable, in ascending order of clock id. Maps are only partially ordered, and comparing them takes the lineage:
- * see {@link Coverage}.
+ * see {@link CausalContext}.
  */
 public final class ClockMap {
     public static final ClockMap EMPTY = new ClockMap(new long[0], new long[0]);
@@ -42,41 +45,41 @@ public final class ClockMap {
         return new ClockMap(Arrays.copyOf(clocks, size), Arrays.copyOf(ticks, size));
     }
 
-    /** This map with a further stretch of log. Whether it follows without a hole is for {@link Coverage#admits}. */
-    public ClockMap advance(Spans spans) {
+    /** This map with a further stretch of log. Whether it follows without a hole is for {@link CausalContext#admits}. */
+    public ClockMap advance(TickRanges ranges) {
         long[] advanced = ticks.clone();
         List<Tag> newHeads = new ArrayList<>();
         int at = 0;
-        for (int i = 0; i < spans.size(); i++) {
-            long clock = spans.clock(i);
+        for (int i = 0; i < ranges.size(); i++) {
+            long clock = ranges.clock(i);
             // In a large block nearly every clock is the next one along, so look there before searching.
             int found = at < clocks.length && clocks[at] == clock
                     ? at
                     : Arrays.binarySearch(clocks, at, clocks.length, clock);
             if (found >= 0) {
-                advanced[found] = Math.max(advanced[found], spans.lastTick(i));
+                advanced[found] = Math.max(advanced[found], ranges.lastTick(i));
                 at = found + 1;
             } else {
-                newHeads.add(new Tag(clock, spans.lastTick(i)));
+                newHeads.add(new Tag(clock, ranges.lastTick(i)));
             }
         }
         ClockMap moved = new ClockMap(clocks, advanced);
-        return newHeads.isEmpty() ? moved : moved.union(of(newHeads)).withoutParentsOf(spans.openings());
+        return newHeads.isEmpty() ? moved : moved.union(of(newHeads)).withoutParentsOf(ranges.openings());
     }
 
     /** The writes that either map holds. */
     public ClockMap join(ClockMap other, Lineage lineage) {
-        Coverage both = new Coverage(lineage, this);
+        CausalContext both = new CausalContext(lineage, this);
         both.add(other);
         return both.headsAmong(union(other).heads());
     }
 
     /** The writes that both hold. The lineage must know this map's clocks. */
-    public ClockMap meet(Coverage other) {
+    public ClockMap meet(CausalContext other) {
         List<Tag> shared = new ArrayList<>();
         ClockMap rest = other.skipUnheldClocks(this, _ -> {});
         other.walkBack(rest, (_, _, _) -> {}, (clock, tick) -> shared.add(new Tag(clock, tick)));
-        return new Coverage(other.lineage(), of(shared)).headsAmong(shared);
+        return new CausalContext(other.lineage(), of(shared)).headsAmong(shared);
     }
 
     /** The part of this map that one writer wrote. */
@@ -94,7 +97,7 @@ public final class ClockMap {
     }
 
     /** The heads that are held. */
-    public ClockMap headsIn(Coverage held) {
+    public ClockMap headsIn(CausalContext held) {
         return keep(i -> held.covers(clocks[i], ticks[i]));
     }
 

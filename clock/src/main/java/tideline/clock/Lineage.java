@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.MalformedException;
 
 /**
  * Every clock that this replica has heard of, parents before children. Knowing a clock is not holding its writes.

@@ -1,5 +1,8 @@
 package tideline.clock;
 
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+
 /**
  * Names one write for ever: the {@code tick}th, counting from 1, made under a clock.
  *

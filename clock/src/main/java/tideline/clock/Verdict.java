@@ -34,7 +34,7 @@ public record Verdict(Kind kind, long missingWrites) {
      * @param heads the requester's newest map
      * @param held the same, with whatever else the requester is known to hold
      */
-    public static Verdict of(ClockMap heads, Coverage held, ClockMap oldest, ClockMap newest) {
+    public static Verdict of(ClockMap heads, CausalContext held, ClockMap oldest, ClockMap newest) {
         long missing = held.countMissing(newest);
         if (!held.covers(oldest)) {
             return new Verdict(Kind.BELOW_CUTOFF, missing);
@@ -42,7 +42,7 @@ public record Verdict(Kind kind, long missingWrites) {
 
         Kind kind = missing > 0 ? Kind.DELTA : Kind.CURRENT;
         List<Tag> doubtful = heads.notPlainlyIn(newest).heads();
-        Coverage source = new Coverage(held.lineage(), doubtful.isEmpty() ? ClockMap.EMPTY : newest);
+        CausalContext source = new CausalContext(held.lineage(), doubtful.isEmpty() ? ClockMap.EMPTY : newest);
         for (Tag head : doubtful) {
             if (!source.covers(head)) {
                 if (source.tickOf(head.clock()) == 0) {

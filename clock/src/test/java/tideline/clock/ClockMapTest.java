@@ -10,36 +10,38 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
-import tideline.clock.History.Moment;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.RandomLineage.Moment;
 
 /** Holds maps of heads against plain sets of tags, over histories with restarts and forks. */
 @PropertyDefaults(tries = 600)
 class ClockMapTest {
     @Property
     void aMapIsTheHeadsOfWhatIsHeld(@ForAll long seed) {
-        History history = new History(seed);
+        RandomLineage history = new RandomLineage(seed);
         history.moments.forEach(moment -> assertEquals(history.headsOf(moment.tags()), moment.map()));
     }
 
     @Property
     void aMapCoversExactlyWhatIsHeld(@ForAll long seed) {
-        History history = new History(seed);
+        RandomLineage history = new RandomLineage(seed);
         Moment one = history.anyMoment();
         Moment other = history.anyMoment();
-        Coverage coverage = history.coverage(one.map());
-        history.shuffledTags().forEach(tag -> assertEquals(one.tags().contains(tag), coverage.covers(tag)));
+        CausalContext causalContext = history.coverage(one.map());
+        history.shuffledTags().forEach(tag -> assertEquals(one.tags().contains(tag), causalContext.covers(tag)));
 
-        Coverage both = coverage.copy();
+        CausalContext both = causalContext.copy();
         both.add(other.map());
         for (Tag tag : history.shuffledTags()) {
             assertEquals(one.tags().contains(tag) || other.tags().contains(tag), both.covers(tag));
-            assertEquals(one.tags().contains(tag), coverage.covers(tag));
+            assertEquals(one.tags().contains(tag), causalContext.covers(tag));
         }
     }
 
     @Property
     void joinAndMeetAreUnionAndIntersection(@ForAll long seed) {
-        History history = new History(seed);
+        RandomLineage history = new RandomLineage(seed);
         Moment one = history.anyMoment();
         Moment other = history.anyMoment();
         Set<Tag> union = new HashSet<>(one.tags());
@@ -55,12 +57,12 @@ class ClockMapTest {
 
     @Property
     void theClocksMissingAreEnoughToPlaceEveryHead(@ForAll long seed) {
-        History history = new History(seed);
+        RandomLineage history = new RandomLineage(seed);
         Moment source = history.anyMoment();
         Moment requester = history.anyMoment();
         Lineage known = new Lineage();
         source.tags().forEach(tag -> known.add(history.lineage.require(tag.clock())));
-        Coverage held = new Coverage(known, requester.map());
+        CausalContext held = new CausalContext(known, requester.map());
         source.tags()
                 .forEach(tag -> assertTrue(!held.covers(tag) || requester.tags().contains(tag)));
 
@@ -70,21 +72,21 @@ class ClockMapTest {
 
     @Property
     void aStretchIsAdmittedOnlyIfItLeavesNoHole(@ForAll long seed) {
-        History history = new History(seed);
+        RandomLineage history = new RandomLineage(seed);
         Moment held = history.anyMoment();
         for (Tag tag : history.allTags) {
             List<Tag> needs = tag.tick() == 1
                     ? history.lineage.require(tag.clock()).parents()
                     : List.of(new Tag(tag.clock(), tag.tick() - 1));
-            Spans spans = Spans.of(List.of(tag), history.lineage::require);
+            TickRanges ranges = TickRanges.of(List.of(tag), history.lineage::require);
             assertEquals(
-                    held.tags().containsAll(needs), history.coverage(held.map()).admits(spans));
+                    held.tags().containsAll(needs), history.coverage(held.map()).admits(ranges));
         }
     }
 
     @Property
     void aMapSurvivesBeingWrittenAsChangesFromAnyOther(@ForAll long seed) {
-        History history = new History(seed);
+        RandomLineage history = new RandomLineage(seed);
         ClockMap base = history.anyMoment().map();
         ClockMap map = history.anyMoment().map();
         ByteWriter out = new ByteWriter();
@@ -98,9 +100,9 @@ class ClockMapTest {
         ClockMap map = ClockMap.EMPTY;
         for (long clock = 1; clock <= 10_000; clock++) {
             lineage.add(new Clock(clock, "train", map.heads()));
-            map = map.advance(Spans.of(List.of(new Tag(clock, 1), new Tag(clock, 2)), lineage::require));
+            map = map.advance(TickRanges.of(List.of(new Tag(clock, 1), new Tag(clock, 2)), lineage::require));
         }
         assertEquals(List.of(new Tag(10_000, 2)), map.heads());
-        assertEquals(2, new Coverage(lineage, map).tickOf(1));
+        assertEquals(2, new CausalContext(lineage, map).tickOf(1));
     }
 }

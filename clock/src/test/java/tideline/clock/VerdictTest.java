@@ -79,7 +79,7 @@ class VerdictTest {
             head = new Tag(clock, 3);
         }
         ClockMap newest = ClockMap.of(List.of(new Tag(DEPOT, 100), head));
-        Coverage nothing = new Coverage(lineage, ClockMap.EMPTY);
+        CausalContext nothing = new CausalContext(lineage, ClockMap.EMPTY);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
 
@@ -95,6 +95,6 @@ class VerdictTest {
         ClockMap requester = ClockMap.of(List.of(heads));
         ClockMap oldest = ClockMap.of(List.of(new Tag(DEPOT, 40)));
         ClockMap newest = ClockMap.of(List.of(new Tag(DEPOT, 100), new Tag(TRAIN, 10)));
-        return Verdict.of(requester, new Coverage(lineage, requester), oldest, newest);
+        return Verdict.of(requester, new CausalContext(lineage, requester), oldest, newest);
     }
 }

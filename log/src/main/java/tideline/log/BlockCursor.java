@@ -1,19 +1,20 @@
 package tideline.log;
 
 import java.util.Map;
-import tideline.clock.MalformedException;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.Disk;
 import tideline.record.block.Block;
 
 /** Reads one segment's blocks in order, from a block at or before a position. The caller closes the file. */
 final class BlockCursor {
     private final Segment segment;
-    private final FrameReader frames;
+    private final LogFrameReader frames;
     private long position;
 
     BlockCursor(Disk.File file, Segment segment, long from) {
-        Map.Entry<Long, Long> landmark = segment.landmarks().before(from);
+        Map.Entry<Long, Long> landmark = segment.offsets().before(from);
         this.segment = segment;
-        this.frames = new FrameReader(file, segment.number(), landmark.getValue());
+        this.frames = new LogFrameReader(file, segment.number(), landmark.getValue());
         this.position = landmark.getKey();
     }
 
@@ -29,11 +30,11 @@ final class BlockCursor {
 
     /** Throws {@link MalformedException} at damage. */
     Block next() {
-        while (frames.next() instanceof Frame frame) {
-            if (frame.kind() == Frame.Kind.DATA) {
+        while (frames.next() instanceof LogFrame frame) {
+            if (frame.kind() == LogFrame.Kind.DATA) {
                 Block block = Block.parse(frame.payload());
                 position += block.writeCount();
-                segment.landmarks().note(position, frames.offset());
+                segment.offsets().note(position, frames.offset());
                 return block;
             }
         }

@@ -1,6 +1,7 @@
 package tideline.log;
 
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.Disk;
 
 /**
  * Corrects, in place, the frames in which one byte is wrong. That is the usual kind of damage, and the log may hold
@@ -50,16 +51,16 @@ public final class ByteRepair {
     }
 
     private long firstUnreadable(long from) {
-        return new FrameReader(file, salt, from).skipTo(limit);
+        return new LogFrameReader(file, salt, from).skipTo(limit);
     }
 
     private boolean mendFrameAt(long offset) {
-        byte[] headerBytes = file.read(offset, Frame.HEADER_BYTES);
-        if (offset >= limit || headerBytes.length < Frame.HEADER_BYTES) {
+        byte[] headerBytes = file.read(offset, LogFrame.HEADER_BYTES);
+        if (offset >= limit || headerBytes.length < LogFrame.HEADER_BYTES) {
             return false;
         }
-        Frame.Header header = Frame.parseHeader(headerBytes, 0, salt, offset);
-        return header == null ? mendHeader(headerBytes, offset) : mendPayload(header, offset + Frame.HEADER_BYTES);
+        LogFrame.Header header = LogFrame.parseHeader(headerBytes, 0, salt, offset);
+        return header == null ? mendHeader(headerBytes, offset) : mendPayload(header, offset + LogFrame.HEADER_BYTES);
     }
 
     /** A header is short enough to try everything. */
@@ -67,7 +68,7 @@ public final class ByteRepair {
         for (int at = 0; at < bytes.length; at++) {
             for (int error = 1; error <= 0xff; error++) {
                 bytes[at] ^= (byte) error;
-                if (matchesPayload(Frame.parseHeader(bytes, 0, salt, offset), offset + Frame.HEADER_BYTES)) {
+                if (matchesPayload(LogFrame.parseHeader(bytes, 0, salt, offset), offset + LogFrame.HEADER_BYTES)) {
                     return correct(offset, bytes, at);
                 }
                 bytes[at] ^= (byte) error;
@@ -76,16 +77,16 @@ public final class ByteRepair {
         return false;
     }
 
-    private boolean mendPayload(Frame.Header header, long offset) {
+    private boolean mendPayload(LogFrame.Header header, long offset) {
         byte[] payload = file.read(offset, header.length());
-        int error = (int) (header.payloadChecksum() ^ Frame.checksum(payload));
+        int error = (int) (header.payloadChecksum() ^ LogFrame.checksum(payload));
         for (int at = payload.length - 1; at >= 0 && error != 0; at--) {
             for (int bit = 0; bit < Byte.SIZE; bit++) {
                 error = error < 0 ? (error ^ CRC32_POLYNOMIAL) << 1 | 1 : error << 1;
             }
             if (error >>> Byte.SIZE == 0) {
                 payload[at] ^= (byte) error;
-                if (Frame.checksum(payload) == header.payloadChecksum()) {
+                if (LogFrame.checksum(payload) == header.payloadChecksum()) {
                     return correct(offset, payload, at);
                 }
                 payload[at] ^= (byte) error;
@@ -94,8 +95,8 @@ public final class ByteRepair {
         return false;
     }
 
-    private boolean matchesPayload(Frame.@Nullable Header header, long offset) {
-        return header != null && Frame.checksum(file.read(offset, header.length())) == header.payloadChecksum();
+    private boolean matchesPayload(LogFrame.@Nullable Header header, long offset) {
+        return header != null && LogFrame.checksum(file.read(offset, header.length())) == header.payloadChecksum();
     }
 
     /** False if the disk does not keep the correction, which would otherwise be made for ever. */

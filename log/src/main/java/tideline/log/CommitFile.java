@@ -2,9 +2,10 @@ package tideline.log;
 
 import java.util.ArrayList;
 import java.util.List;
-import tideline.clock.ByteWriter;
-import tideline.clock.MalformedException;
-import tideline.record.DiskFullException;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
 
 /**
  * A file that grows by atomic, durable commits: the open segment, or the lineage. For one thread at a time.
@@ -37,8 +38,9 @@ final class CommitFile implements AutoCloseable {
     /** How a new file begins. */
     static ByteWriter headed(long salt, byte[] head) {
         ByteWriter out = new ByteWriter();
-        byte[] payload = new ByteWriter().oneByte(FrameReader.VERSION).raw(head).toBytes();
-        new Frame(Frame.Kind.HEAD, 0, payload).writeTo(out, salt, 0);
+        byte[] payload =
+                new ByteWriter().oneByte(LogFrameReader.VERSION).raw(head).toBytes();
+        new LogFrame(LogFrame.Kind.HEAD, 0, payload).writeTo(out, salt, 0);
         return out;
     }
 
@@ -49,11 +51,11 @@ final class CommitFile implements AutoCloseable {
      * @throws MalformedException if what follows them is not just a torn tail
      */
     static long replay(Disk.File file, long salt, long offset, Replay replay) {
-        FrameReader frames = new FrameReader(file, salt, offset);
+        LogFrameReader frames = new LogFrameReader(file, salt, offset);
         long end = offset;
         List<byte[]> data = new ArrayList<>();
-        while (frames.next() instanceof Frame frame && frame.kind() != Frame.Kind.RECEIPT) {
-            if (frame.kind() == Frame.Kind.COMMIT) {
+        while (frames.next() instanceof LogFrame frame && frame.kind() != LogFrame.Kind.RECEIPT) {
+            if (frame.kind() == LogFrame.Kind.COMMIT) {
                 replay.commit(end, data, frame.payload());
                 data = new ArrayList<>();
                 end = frames.offset();
@@ -62,7 +64,7 @@ final class CommitFile implements AutoCloseable {
             }
         }
         long firstBad = frames.offset();
-        while (frames.search() instanceof Frame later) {
+        while (frames.search() instanceof LogFrame later) {
             if (later.syncedThrough() > end) {
                 throw new MalformedException("the frame at byte %d was synced, and is unreadable".formatted(firstBad));
             }
@@ -95,13 +97,13 @@ final class CommitFile implements AutoCloseable {
      * @throws DiskFullException with the file as it was
      */
     void commit(List<byte[]> data, byte[] note) {
-        int size = note.length + Frame.HEADER_BYTES;
+        int size = note.length + LogFrame.HEADER_BYTES;
         for (byte[] payload : data) {
-            size += payload.length + Frame.HEADER_BYTES;
+            size += payload.length + LogFrame.HEADER_BYTES;
         }
         ByteWriter out = new ByteWriter(size + paddingFor(size));
-        data.forEach(payload -> new Frame(Frame.Kind.DATA, end, payload).writeTo(out, salt, end));
-        new Frame(Frame.Kind.COMMIT, end, note).writeTo(out, salt, end);
+        data.forEach(payload -> new LogFrame(LogFrame.Kind.DATA, end, payload).writeTo(out, salt, end));
+        new LogFrame(LogFrame.Kind.COMMIT, end, note).writeTo(out, salt, end);
         try {
             file.write(end, out.buffer());
         } catch (DiskFullException full) {
@@ -116,8 +118,8 @@ final class CommitFile implements AutoCloseable {
 
     /** Gives back the padding. */
     void trim() {
-        if (paddedEnd > end + Frame.HEADER_BYTES) {
-            paddedEnd = end + Frame.HEADER_BYTES;
+        if (paddedEnd > end + LogFrame.HEADER_BYTES) {
+            paddedEnd = end + LogFrame.HEADER_BYTES;
             file.truncate(paddedEnd);
         }
     }
@@ -130,7 +132,7 @@ final class CommitFile implements AutoCloseable {
     /** A sync that changes no file size costs half as much, so a small commit lays down zeros for those to come. */
     private int paddingFor(int size) {
         long padding = Math.min(end / 4, MOST_PADDING_BYTES);
-        return end + size + Frame.HEADER_BYTES > paddedEnd && size < padding / 4 ? (int) padding : 0;
+        return end + size + LogFrame.HEADER_BYTES > paddedEnd && size < padding / 4 ? (int) padding : 0;
     }
 
     private void cutTail() {
@@ -142,8 +144,8 @@ final class CommitFile implements AutoCloseable {
 
     /** Without it, a flipped bit in the last commit would look like a torn tail, and lose a confirmed write unseen. */
     private void writeReceipt() {
-        ByteWriter out = new ByteWriter(Frame.HEADER_BYTES);
-        new Frame(Frame.Kind.RECEIPT, end, NOTHING).writeTo(out, salt, end);
+        ByteWriter out = new ByteWriter(LogFrame.HEADER_BYTES);
+        new LogFrame(LogFrame.Kind.RECEIPT, end, NOTHING).writeTo(out, salt, end);
         try {
             file.write(end, out.buffer());
         } catch (DiskFullException _) {

@@ -3,12 +3,13 @@ package tideline.log;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
-import tideline.record.DiskFullException;
 
 /**
  * The lineage on disk, which outlives the blocks that brought it. It may lag behind the open segment, whose blocks
@@ -80,7 +81,7 @@ final class LineageFile implements AutoCloseable {
     boolean isSound(Disk disk) {
         long end = savedBytes;
         try (Disk.File reading = disk.openToRead(NAME)) {
-            return reading != null && new FrameReader(reading, SALT, 0).skipTo(end) >= end;
+            return reading != null && new LogFrameReader(reading, SALT, 0).skipTo(end) >= end;
         }
     }
 
@@ -90,7 +91,7 @@ final class LineageFile implements AutoCloseable {
     }
 
     private static long afterHead(Disk.File file) {
-        FrameReader frames = new FrameReader(file, SALT, 0);
+        LogFrameReader frames = new LogFrameReader(file, SALT, 0);
         frames.head(NAME).expectEnd();
         return frames.offset();
     }

@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
-import tideline.record.DiskFullException;
 import tideline.record.block.Block;
 
 /**
@@ -22,20 +23,20 @@ public final class Log implements AutoCloseable {
     private final Disk disk;
     private final Lineage lineage;
     private final LogLimits limits;
-    private final Appender appender;
-    private final Catalog catalog;
+    private final SegmentAppender appender;
+    private final SegmentCatalog catalog;
     private final SealedFiles sealedFiles;
-    private final SharedBlocks shared;
+    private final BlockCache shared;
     private final AtomicLong sealBefore = new AtomicLong();
 
     private Log(Disk disk, Lineage lineage, LogLimits limits) {
         this.disk = disk;
         this.lineage = lineage;
         this.limits = limits;
-        this.appender = new Recovery(disk, lineage).recover(limits);
+        this.appender = new LogRecovery(disk, lineage).recover(limits);
         this.catalog = appender.catalog();
         this.sealedFiles = new SealedFiles(disk, catalog);
-        this.shared = new SharedBlocks(limits.segmentBytes());
+        this.shared = new BlockCache(limits.segmentBytes());
     }
 
     /**
@@ -58,7 +59,7 @@ public final class Log implements AutoCloseable {
     }
 
     /** Never waits. */
-    public Extent extent() {
+    public LogExtent extent() {
         return catalog.index().extent();
     }
 
@@ -89,7 +90,7 @@ public final class Log implements AutoCloseable {
         shared.age();
         catalog.change(index -> index.notAfter(wallMillis));
         Segment open = catalog.index().open();
-        boolean old = wallMillis - open.arrivals().firstMillis() >= limits.retentionMillis() / 10;
+        boolean old = wallMillis - open.arrivalTimes().firstMillis() >= limits.retentionMillis() / 10;
         if (!open.isEmpty() && (old || open.start() < sealBefore.get())) {
             try {
                 appender.seal(ClockMap.EMPTY);
@@ -105,11 +106,11 @@ public final class Log implements AutoCloseable {
      * @param largeWrites a block of so many writes is left as it is
      */
     public boolean repack(int largeWrites) {
-        return sealedFiles.repackNext(new Repacking(largeWrites));
+        return sealedFiles.repackNext(new SegmentRepacker(largeWrites));
     }
 
     /** A position at or before the first write that {@code held} lacks. Does no IO. */
-    public long find(Coverage held) {
+    public long find(CausalContext held) {
         return catalog.index().find(held);
     }
 
@@ -122,16 +123,16 @@ public final class Log implements AutoCloseable {
      * The blocks, as they are stored, that end after {@code position}, start before {@code limit}, and hold something
      * that {@code held} lacks. It stops after about {@code maxBytes}, and always gets further unless it is at the end.
      */
-    public Read read(long position, long limit, Coverage held, int maxBytes) {
-        Index index = catalog.index();
+    public LogRead read(long position, long limit, CausalContext held, int maxBytes) {
+        SegmentIndex index = catalog.index();
         return position < index.first().start()
-                ? new Read.Gone()
-                : new Scan(position, Math.min(limit, index.open().end()), held, maxBytes)
+                ? new LogRead.Gone()
+                : new LogScan(position, Math.min(limit, index.open().end()), held, maxBytes)
                         .run(disk, catalog, appender.recent(), shared);
     }
 
     /** Corrects the segment that a read found damaged, if single bytes are all that is wrong. On the repacking thread. */
-    public boolean repair(Read.Damaged damage) {
+    public boolean repair(LogRead.Damaged damage) {
         Segment segment = catalog.index().holding(damage.through() - 1);
         return sealedFiles.repair(segment);
     }
@@ -143,7 +144,7 @@ public final class Log implements AutoCloseable {
      * @param segment the number of the last that was checked, or 0
      */
     public @Nullable SegmentCheck checkSegmentAfter(long segment) {
-        Index index = catalog.index();
+        SegmentIndex index = catalog.index();
         long next = Math.max(0, segment + 1 - index.first().number());
         return next < index.sealed().size() ? sealedFiles.check(index.sealed().get((int) next)) : null;
     }
@@ -167,7 +168,7 @@ public final class Log implements AutoCloseable {
      * Drops a segment that cannot be repaired and all before it, as far as the store has flushed them, whoever else
      * needs them. Call it until the start has passed the damage. Does no IO.
      */
-    public void discard(Read.Damaged damage, Predicate<ClockMap> isFlushed) {
+    public void discard(LogRead.Damaged damage, Predicate<ClockMap> isFlushed) {
         sealBefore.accumulateAndGet(damage.through(), Math::max);
         catalog.change(index -> {
             long count = index.sealed().stream()
@@ -182,14 +183,14 @@ public final class Log implements AutoCloseable {
         appender.close();
     }
 
-    private int countDroppable(Index index, long wallMillis, Retention keep) {
+    private int countDroppable(SegmentIndex index, long wallMillis, Retention keep) {
         long sizeBytes = index.sizeBytes();
         int count = 0;
         for (Segment segment : index.sealed()) {
             // A full disk takes the log a piece at a time, since the first piece is usually enough.
             boolean needsRoom =
                     sizeBytes > limits.maxBytes() || (keep.diskIsFull() && count < SealedFiles.MOST_DELETED_AT_ONCE);
-            boolean expired = wallMillis - segment.arrivals().lastMillis() >= limits.retentionMillis()
+            boolean expired = wallMillis - segment.arrivalTimes().lastMillis() >= limits.retentionMillis()
                     && segment.end() <= keep.leasedFrom()
                     && keep.mayDropByAge().test(segment.after());
             if (!(needsRoom || expired) || !keep.mayEverDrop().test(segment.after())) {

@@ -3,15 +3,16 @@ package tideline.log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.Disk;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
-import tideline.clock.MalformedException;
-import tideline.clock.Spans;
+import tideline.clock.TickRanges;
 import tideline.record.block.Block;
 
 /** What reading the whole of a log showed. Nothing on disk is changed, and no replica may be running on it. */
-public record LogInspection(Extent extent, List<String> problems) {
+public record LogInspection(LogExtent extent, List<String> problems) {
     /**
      * Fills the lineage, decodes every block, and checks that the writes lead from each checkpoint to the next.
      *
@@ -19,7 +20,7 @@ public record LogInspection(Extent extent, List<String> problems) {
      * @throws LogDamagedException if even the index cannot be built
      */
     public static LogInspection of(Disk disk, Lineage lineage, LongConsumer progress) {
-        Index index = new Recovery(disk, lineage).inspect();
+        SegmentIndex index = new LogRecovery(disk, lineage).inspect();
         List<Segment> segments = new ArrayList<>(index.sealed());
         segments.add(index.open());
         List<String> problems = new ArrayList<>();
@@ -41,18 +42,18 @@ public record LogInspection(Extent extent, List<String> problems) {
     }
 
     /** Fills the lineage, and reads no more than a start would. */
-    public static Extent extentOf(Disk disk, Lineage lineage) {
-        return new Recovery(disk, lineage).inspect().extent();
+    public static LogExtent extentOf(Disk disk, Lineage lineage) {
+        return new LogRecovery(disk, lineage).inspect().extent();
     }
 
     private static void check(BlockCursor cursor, Segment segment, ClockMap installed, Lineage lineage) {
-        Coverage logged = new Coverage(lineage, segment.head().checkpoint());
+        CausalContext logged = new CausalContext(lineage, segment.head().checkpoint());
         while (cursor.hasNext()) {
             Block block = cursor.next();
             block.verify();
-            Spans spans = block.spans();
-            MalformedException.unless(logged.admits(spans) && logged.overlap(spans) == 0, "a block is out of order");
-            logged.add(spans);
+            TickRanges ranges = block.ranges();
+            MalformedException.unless(logged.admits(ranges) && logged.overlap(ranges) == 0, "a block is out of order");
+            logged.add(ranges);
         }
         logged.add(installed);
         MalformedException.unless(logged.covers(segment.after()), "it lacks writes that the next checkpoint names");

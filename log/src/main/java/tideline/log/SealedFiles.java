@@ -2,10 +2,11 @@ package tideline.log;
 
 import java.util.ArrayList;
 import java.util.List;
-import tideline.clock.ByteWriter;
-import tideline.clock.MalformedException;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
 import tideline.log.SegmentCheck.Condition;
-import tideline.record.DiskFullException;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 
@@ -15,11 +16,11 @@ final class SealedFiles {
     static final int MOST_DELETED_AT_ONCE = 32;
 
     private final Disk disk;
-    private final Catalog catalog;
+    private final SegmentCatalog catalog;
     private long nextToDelete;
     private long nextToRepack;
 
-    SealedFiles(Disk disk, Catalog catalog) {
+    SealedFiles(Disk disk, SegmentCatalog catalog) {
         this.disk = disk;
         this.catalog = catalog;
         this.nextToDelete = catalog.index().first().number();
@@ -38,8 +39,8 @@ final class SealedFiles {
     }
 
     /** False if every sealed segment has had its turn. */
-    boolean repackNext(Repacking repacking) {
-        Index index = catalog.index();
+    boolean repackNext(SegmentRepacker repacker) {
+        SegmentIndex index = catalog.index();
         nextToRepack = Math.max(nextToRepack, index.first().number());
         if (nextToRepack == index.open().number()) {
             return false;
@@ -48,8 +49,8 @@ final class SealedFiles {
                 index.sealed().get((int) (nextToRepack++ - index.first().number()));
         try {
             List<Block> blocks = blocksOf(segment);
-            if (repacking.isWorthwhile(blocks)) {
-                rewrite(segment, repacking.of(blocks));
+            if (repacker.isWorthwhile(blocks)) {
+                rewrite(segment, repacker.of(blocks));
             }
         } catch (DiskFullException | MalformedException _) {
             // The segment serves as it is, and whoever reads a damaged part is told so.
@@ -81,7 +82,7 @@ final class SealedFiles {
     private boolean isSound(Segment segment) {
         try (Disk.File file = disk.openToRead(segment.name().file())) {
             return file != null
-                    && new FrameReader(file, segment.number(), 0).next() != null
+                    && new LogFrameReader(file, segment.number(), 0).next() != null
                     && Blocks.writeCount(blocksOf(segment)) == segment.end() - segment.start();
         } catch (MalformedException _) {
             return false;
@@ -121,7 +122,7 @@ final class SealedFiles {
     private void rewrite(Segment segment, List<Block> blocks) {
         ByteWriter out = CommitFile.headed(segment.number(), segment.head().toBytes());
         int headBytes = out.size();
-        blocks.forEach(block -> new Frame(Frame.Kind.DATA, 0, block.bytes()).writeTo(out, segment.number(), 0));
+        blocks.forEach(block -> new LogFrame(LogFrame.Kind.DATA, 0, block.bytes()).writeTo(out, segment.number(), 0));
         Segment repacked = segment.repacked(headBytes, out.size());
         String draft = repacked.name().file() + Disk.DRAFT;
         try {

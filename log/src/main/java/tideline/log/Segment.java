@@ -1,8 +1,8 @@
 package tideline.log;
 
 import java.util.List;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.record.block.Block;
 
 /**
@@ -16,14 +16,14 @@ record Segment(
         SegmentHead head,
         long end,
         ClockMap after,
-        Arrivals arrivals,
+        ArrivalTimes arrivalTimes,
         long sizeBytes,
-        Landmarks landmarks) {
+        PositionOffsets offsets) {
 
     static Segment empty(SegmentName name, SegmentHead head, long headBytes) {
-        Arrivals asOldAsPrevious = Arrivals.at(head.previousArrivals().lastMillis());
-        Landmarks landmarks = new Landmarks(head.start(), headBytes);
-        return new Segment(name, head, head.start(), head.checkpoint(), asOldAsPrevious, headBytes, landmarks);
+        ArrivalTimes asOldAsPrevious = ArrivalTimes.at(head.previousArrivals().lastMillis());
+        PositionOffsets offsets = new PositionOffsets(head.start(), headBytes);
+        return new Segment(name, head, head.start(), head.checkpoint(), asOldAsPrevious, headBytes, offsets);
     }
 
     long number() {
@@ -42,7 +42,7 @@ record Segment(
      * False only if every write here is held. Writes here lie between the two checkpoints, and each is implied by a head
      * that moved, so it is enough to look at those heads.
      */
-    boolean hasNewsFor(Coverage held) {
+    boolean hasNewsFor(CausalContext held) {
         for (int i = 0; i < after.size(); i++) {
             long clock = after.clock(i);
             long tick = after.tick(i);
@@ -58,27 +58,27 @@ record Segment(
         ClockMap newest = after;
         for (Block block : blocks) {
             newEnd += block.writeCount();
-            newest = newest.advance(block.spans());
+            newest = newest.advance(block.ranges());
         }
-        Arrivals widened = new Arrivals(isEmpty() ? wallMillis : arrivals.firstMillis(), wallMillis);
-        return new Segment(name, head, newEnd, newest, widened, newSizeBytes, landmarks);
+        ArrivalTimes widened = new ArrivalTimes(isEmpty() ? wallMillis : arrivalTimes.firstMillis(), wallMillis);
+        return new Segment(name, head, newEnd, newest, widened, newSizeBytes, offsets);
     }
 
     Segment sealedBy(SegmentHead next, long finalSizeBytes) {
         return new Segment(
-                name, head, next.start(), next.checkpoint(), next.previousArrivals(), finalSizeBytes, landmarks);
+                name, head, next.start(), next.checkpoint(), next.previousArrivals(), finalSizeBytes, offsets);
     }
 
     Segment repacked(long headBytes, long newSizeBytes) {
-        Landmarks fresh = new Landmarks(start(), headBytes);
-        return new Segment(SegmentName.repacked(number()), head, end, after, arrivals, newSizeBytes, fresh);
+        PositionOffsets fresh = new PositionOffsets(start(), headBytes);
+        return new Segment(SegmentName.repacked(number()), head, end, after, arrivalTimes, newSizeBytes, fresh);
     }
 
     Segment sized(long newSizeBytes) {
-        return new Segment(name, head, end, after, arrivals, newSizeBytes, landmarks);
+        return new Segment(name, head, end, after, arrivalTimes, newSizeBytes, offsets);
     }
 
     Segment notAfter(long wallMillis) {
-        return new Segment(name, head, end, after, arrivals.notAfter(wallMillis), sizeBytes, landmarks);
+        return new Segment(name, head, end, after, arrivalTimes.notAfter(wallMillis), sizeBytes, offsets);
     }
 }

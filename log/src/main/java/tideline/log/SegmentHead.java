@@ -1,7 +1,7 @@
 package tideline.log;
 
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
 
 /**
@@ -10,8 +10,8 @@ import tideline.clock.ClockMap;
  * @param checkpoint the newest map when the segment began
  * @param installed the map of the snapshot whose install began it, or else empty
  */
-record SegmentHead(long start, ClockMap checkpoint, ClockMap installed, Arrivals previousArrivals) {
-    static final SegmentHead FIRST = new SegmentHead(0, ClockMap.EMPTY, ClockMap.EMPTY, new Arrivals(0, 0));
+record SegmentHead(long start, ClockMap checkpoint, ClockMap installed, ArrivalTimes previousArrivals) {
+    static final SegmentHead FIRST = new SegmentHead(0, ClockMap.EMPTY, ClockMap.EMPTY, new ArrivalTimes(0, 0));
 
     byte[] toBytes() {
         ByteWriter out = new ByteWriter().varLong(start);
@@ -23,7 +23,7 @@ record SegmentHead(long start, ClockMap checkpoint, ClockMap installed, Arrivals
 
     static SegmentHead readFrom(ByteReader in, ClockMap similar) {
         long start = in.varLong();
-        Arrivals previousArrivals = new Arrivals(in.signedLong(), in.signedLong());
+        ArrivalTimes previousArrivals = new ArrivalTimes(in.signedLong(), in.signedLong());
         return new SegmentHead(start, ClockMap.readFrom(in, similar), ClockMap.readFrom(in), previousArrivals);
     }
 }

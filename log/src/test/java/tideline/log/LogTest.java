@@ -5,32 +5,32 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static tideline.log.History.KEEP_NOTHING;
-import static tideline.log.History.readAll;
+import static tideline.log.LoggedWrites.KEEP_NOTHING;
+import static tideline.log.LoggedWrites.readAll;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
-import tideline.log.memory.MemoryDisk;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.testkit.MemoryDisk;
 
 class LogTest {
     private static final LogLimits LIMITS = new LogLimits(100_000, Long.MAX_VALUE, 4096);
 
     private final MemoryDisk disk = new MemoryDisk();
-    private final History history = new History(1, 6);
+    private final LoggedWrites history = new LoggedWrites(1, 6);
     private Lineage lineage = new Lineage();
     private Log log = Log.open(disk, lineage, LIMITS);
 
     @Test
     void readsBackWhatWasAppendedBeforeAndAfterARestart() {
         append(300);
-        Extent before = log.extent();
+        LogExtent before = log.extent();
         assertEquals(history.mapAt(1500), before.newest());
         assertEquals(history.tags(0, 1500), readAll(log));
 
@@ -67,7 +67,7 @@ class LogTest {
     @Test
     void stopsAtTheLimit() {
         append(300);
-        Read.Found found = assertInstanceOf(Read.Found.class, log.read(12, 21, history.heldAt(0), 1 << 20));
+        LogRead.Found found = assertInstanceOf(LogRead.Found.class, log.read(12, 21, history.heldAt(0), 1 << 20));
         assertEquals(3, found.blocks().size());
         assertEquals(25, found.next());
     }
@@ -80,7 +80,7 @@ class LogTest {
         reopen();
         List<Tag> allButOne = new ArrayList<>(history.tags(0, history.writes.size()));
         Tag missing = allButOne.remove(500);
-        Coverage held = new Coverage(lineage, ClockMap.of(allButOne));
+        CausalContext held = new CausalContext(lineage, ClockMap.of(allButOne));
 
         long readBefore = disk.bytesRead();
         assertEquals(List.of(missing), readAll(log, log.find(held), held));
@@ -118,7 +118,7 @@ class LogTest {
         log.read(0, 10, history.heldAt(0), 1 << 20);
         while (log.repack(Block.MAX_WRITES / 2)) {}
 
-        Read.Found found = assertInstanceOf(Read.Found.class, log.read(0, 500, history.heldAt(0), 1 << 20));
+        LogRead.Found found = assertInstanceOf(LogRead.Found.class, log.read(0, 500, history.heldAt(0), 1 << 20));
         assertEquals(found.next(), Blocks.writeCount(found.blocks()));
     }
 
@@ -132,7 +132,7 @@ class LogTest {
         reopen();
         assertFalse(log.repack(Block.MAX_WRITES / 2));
         assertEquals(history.tags(0, 1500), readAll(log));
-        Read.Found found = assertInstanceOf(Read.Found.class, log.read(700, 701, history.heldAt(700), 1));
+        LogRead.Found found = assertInstanceOf(LogRead.Found.class, log.read(700, 701, history.heldAt(700), 1));
         Block block = found.blocks().getFirst();
         assertEquals(
                 history.writes.subList((int) found.next() - block.writeCount(), (int) found.next()), block.writes());
@@ -166,7 +166,7 @@ class LogTest {
         reopen();
         assertEquals(1500, log.extent().start());
         assertEquals(history.mapAt(1500), log.extent().oldest());
-        assertTrue(new Coverage(lineage, log.extent().oldest())
+        assertTrue(new CausalContext(lineage, log.extent().oldest())
                 .covers(history.writes.getFirst().tag()));
     }
 

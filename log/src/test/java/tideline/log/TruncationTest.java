@@ -2,19 +2,19 @@ package tideline.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static tideline.log.History.KEEP_NOTHING;
-import static tideline.log.History.readAll;
+import static tideline.log.LoggedWrites.KEEP_NOTHING;
+import static tideline.log.LoggedWrites.readAll;
 
 import org.junit.jupiter.api.Test;
 import tideline.clock.Lineage;
-import tideline.log.memory.MemoryDisk;
+import tideline.testkit.MemoryDisk;
 
 /** One write a second, and a retention of 100 seconds. */
 class TruncationTest {
     private static final long YEAR_MILLIS = 365L * 24 * 3_600_000;
 
     private final MemoryDisk disk = new MemoryDisk();
-    private final History history = new History(2, 4);
+    private final LoggedWrites history = new LoggedWrites(2, 4);
     private Log log = open(Long.MAX_VALUE);
     private long wallMillis = 50 * YEAR_MILLIS;
 
@@ -23,12 +23,12 @@ class TruncationTest {
         run(100, KEEP_NOTHING);
         for (int second = 0; second < 100; second++) {
             run(1, KEEP_NOTHING);
-            Extent extent = log.extent();
+            LogExtent extent = log.extent();
             assertTrue(kept() >= 100 && kept() <= 111, "kept " + kept());
             assertEquals(history.mapAt(extent.start()), extent.oldest());
             assertEquals(history.tags(extent.start(), extent.end()), readAll(log));
         }
-        assertEquals(new Read.Gone(), log.read(0, 1, history.heldAt(0), 1));
+        assertEquals(new LogRead.Gone(), log.read(0, 1, history.heldAt(0), 1));
         assertTrue(disk.list().size() <= 13);
     }
 

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.budget.Limit;
-import tideline.budget.LimitExceededException;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.clock.MalformedException;
+import tideline.base.budget.Limit;
+import tideline.base.budget.LimitExceededException;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 import tideline.record.Key;
 
 /**

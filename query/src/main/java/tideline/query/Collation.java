@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 
 /**
  * Encodes JSON values as bytes that sort as the values do, so that selectors, sorting and indexes share one order and

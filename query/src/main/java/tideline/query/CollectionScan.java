@@ -8,11 +8,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.store.RecordCursor;
-import tideline.store.View;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.View;
 
 /** Finds a query's matches by reading its collection in order of id, or as much of it as conditions on the id leave. */
-public record CollectionScan(Query query, View view) implements Candidates {
+public record CollectionScan(Query query, View view) implements CandidateSource {
     /** Whether the selector names its records one by one, which no index can beat. */
     public static boolean isListOfIds(Query query) {
         return listedIds(query).isPresent();
@@ -47,7 +47,7 @@ public record CollectionScan(Query query, View view) implements Candidates {
         byte[] last = bounds(query, false).min(Collation::compare).orElse(null);
         String first = Stream.concat(
                         bounds(query, true),
-                        Stream.ofNullable(afterId).map(id -> Value.of(id).key()))
+                        Stream.ofNullable(afterId).map(id -> JsonValue.of(id).key()))
                 .max(Collation::compare)
                 .map(Collation::textOf)
                 .orElse("");
@@ -58,7 +58,9 @@ public record CollectionScan(Query query, View view) implements Candidates {
             while (wantsMore.getAsBoolean()
                     && records.next()
                     && (last == null
-                            || Collation.compare(Value.of(records.key().id()).key(), last) <= 0)) {
+                            || Collation.compare(
+                                            JsonValue.of(records.key().id()).key(), last)
+                                    <= 0)) {
                 if (records.record() instanceof Merged record) {
                     visitor.check(record);
                 }

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 /** What a selector looks at: a record's body, or as much of it as an index entry has. */
 public interface Document {
     /** See {@link FieldPath#valuesIn}. */
-    List<Value> at(FieldPath path);
+    List<JsonValue> at(FieldPath path);
 
     /** Whether the test holds with one of the values that lost in a path's field put in place of the one shown. */
     default boolean anyConflictAt(FieldPath path, Predicate<Document> test) {
@@ -14,8 +14,10 @@ public interface Document {
     }
 
     /** The one value that a record sorts by. A path that leads to several sorts as an array of them. */
-    default Value sortValue(FieldPath path) {
-        List<Value> values = at(path);
-        return values.isEmpty() ? Value.MISSING : values.size() == 1 ? values.getFirst() : new Value.Array(values);
+    default JsonValue sortValue(FieldPath path) {
+        List<JsonValue> values = at(path);
+        return values.isEmpty()
+                ? JsonValue.MISSING
+                : values.size() == 1 ? values.getFirst() : new JsonValue.Array(values);
     }
 }

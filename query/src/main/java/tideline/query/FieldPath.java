@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 
 /**
  * A dotted path into a record's body, such as {@code site.line}. A dot that is part of a name is written {@code \.}.
@@ -42,15 +42,15 @@ public record FieldPath(List<String> names) {
      * The values that it leads to, given the JSON of its {@link #field}. There is one unless it passes through an
      * array, where, as in MongoDB, it goes on into each object, and a number picks an element.
      */
-    public List<Value> valuesIn(byte @Nullable [] field) {
-        return valuesIn(field == null ? Value.MISSING : Value.parse(field));
+    public List<JsonValue> valuesIn(byte @Nullable [] field) {
+        return valuesIn(field == null ? JsonValue.MISSING : JsonValue.parse(field));
     }
 
-    List<Value> valuesIn(Value field) {
+    List<JsonValue> valuesIn(JsonValue field) {
         if (names.size() == 1) {
             return List.of(field);
         }
-        List<Value> found = new ArrayList<>();
+        List<JsonValue> found = new ArrayList<>();
         follow(field, 1, found);
         return found;
     }
@@ -64,23 +64,24 @@ public record FieldPath(List<String> names) {
                 ".", names.stream().map(name -> name.replace(".", "\\.")).toList());
     }
 
-    private void follow(Value value, int depth, List<Value> found) {
+    private void follow(JsonValue value, int depth, List<JsonValue> found) {
         if (depth == names.size()) {
             found.add(value);
             return;
         }
         String name = names.get(depth);
         switch (value) {
-            case Value.Scalar _ -> found.add(Value.MISSING);
-            case Value.Members(var members) -> follow(members.getOrDefault(name, Value.MISSING), depth + 1, found);
-            case Value.Array(var elements)
+            case JsonValue.Scalar _ -> found.add(JsonValue.MISSING);
+            case JsonValue.Members(var members) ->
+                follow(members.getOrDefault(name, JsonValue.MISSING), depth + 1, found);
+            case JsonValue.Array(var elements)
             when POSITION.matcher(name).matches() -> {
                 int position = Integer.parseInt(name);
-                follow(position < elements.size() ? elements.get(position) : Value.MISSING, depth + 1, found);
+                follow(position < elements.size() ? elements.get(position) : JsonValue.MISSING, depth + 1, found);
             }
-            case Value.Array(var elements) -> {
-                for (Value element : elements) {
-                    if (element instanceof Value.Members) {
+            case JsonValue.Array(var elements) -> {
+                for (JsonValue element : elements) {
+                    if (element instanceof JsonValue.Members) {
                         follow(element, depth, found);
                     }
                 }

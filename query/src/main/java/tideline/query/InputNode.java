@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 
 /**
  * A part of a client's JSON that knows where it lies, so that a complaint about it can say so.
@@ -18,12 +18,12 @@ import tideline.budget.Limit;
  * @param text of a scalar
  */
 public record InputNode(
-        String place, String name, JsonToken token, String text, Value value, List<InputNode> children) {
+        String place, String name, JsonToken token, String text, JsonValue value, List<InputNode> children) {
     private static final int MAX_PLACE_CHARS = 256;
 
     /** @param what names the whole in a complaint */
     public static InputNode parse(byte[] json, String what) {
-        try (JsonParser parser = Value.JSON.createParser(json)) {
+        try (JsonParser parser = JsonValue.JSON.createParser(json)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new BadQueryException(what, "send a JSON object, in braces.");
             }
@@ -103,20 +103,20 @@ public record InputNode(
             while (json.nextToken() != JsonToken.END_ARRAY) {
                 children.add(read(json, place + "[" + children.size() + "]", "", valuesLeft));
             }
-            Value array =
-                    new Value.Array(children.stream().map(InputNode::value).toList());
+            JsonValue array =
+                    new JsonValue.Array(children.stream().map(InputNode::value).toList());
             return new InputNode(place, name, token, "", array, children);
         }
         if (token == JsonToken.START_OBJECT) {
-            Map<String, Value> members = new LinkedHashMap<>();
+            Map<String, JsonValue> members = new LinkedHashMap<>();
             while (json.nextFieldName() instanceof String member) {
                 json.nextToken();
                 InputNode child = read(json, place.isEmpty() ? member : place + "." + member, member, valuesLeft);
                 child.require(members.put(member, child.value) == null, "this comes twice. Give it once.");
                 children.add(child);
             }
-            return new InputNode(place, name, token, "", new Value.Members(members), children);
+            return new InputNode(place, name, token, "", new JsonValue.Members(members), children);
         }
-        return new InputNode(place, name, token, json.getText(), Value.read(json), List.of());
+        return new InputNode(place, name, token, json.getText(), JsonValue.read(json), List.of());
     }
 }

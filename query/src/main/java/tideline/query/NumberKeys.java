@@ -2,7 +2,7 @@ package tideline.query;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 
 /**
  * Encodes a JSON number as bytes that sort as it does. It works from the text, so no digit is lost however many there are.

@@ -39,7 +39,7 @@ public final class Projection {
             return wanted == null ? null : field;
         }
         String text = new String(json, UTF_8);
-        try (JsonParser in = Value.JSON.createParser(text)) {
+        try (JsonParser in = JsonValue.JSON.createParser(text)) {
             var part = new StringBuilder();
             return in.nextToken().isStructStart()
                     ? Field.of(field.name(), wanted.appendPart(in, text, part).toString())

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 import tideline.record.Key;
 
 /**

@@ -22,7 +22,7 @@ final class RecordDocument implements Document {
     /** Conditions mostly come in runs on one field. Only one is kept parsed, as that takes thirty times its size. */
     private @Nullable String parsedName;
 
-    private Value parsed = Value.MISSING;
+    private JsonValue parsed = JsonValue.MISSING;
 
     /**
      * @param fields all that will be asked about
@@ -43,15 +43,15 @@ final class RecordDocument implements Document {
     }
 
     @Override
-    public List<Value> at(FieldPath path) {
+    public List<JsonValue> at(FieldPath path) {
         if (path.isId()) {
-            return List.of(Value.of(record.key().id()));
+            return List.of(JsonValue.of(record.key().id()));
         }
         if (!path.field().equals(parsedName)) {
             parsedName = path.field();
-            parsed = jsonOf(parsedName) instanceof byte[] json ? Value.parse(json) : Value.MISSING;
+            parsed = jsonOf(parsedName) instanceof byte[] json ? JsonValue.parse(json) : JsonValue.MISSING;
         }
-        if (!(parsed instanceof Value.Scalar) || !keptAll) {
+        if (!(parsed instanceof JsonValue.Scalar) || !keptAll) {
             requireWanted.run();
         }
         return path.valuesIn(parsed);
@@ -62,7 +62,7 @@ final class RecordDocument implements Document {
         for (Merged.Conflict conflict : record.conflicts()) {
             if (conflict.field().name().equals(path.field())) {
                 requireWanted.run();
-                List<Value> values = path.valuesIn(conflict.field().json());
+                List<JsonValue> values = path.valuesIn(conflict.field().json());
                 if (test.test(_ -> values)) {
                     return true;
                 }

@@ -75,15 +75,15 @@ public sealed interface Selector {
     sealed interface FieldTest extends Selector {
         FieldPath path();
 
-        /** @param key a {@link Value#key} */
+        /** @param key a {@link JsonValue#key} */
         boolean accepts(byte[] key);
 
         @Override
         default boolean matches(Document document) {
-            Predicate<Value> passes = value -> accepts(value.key());
-            for (Value value : document.at(path())) {
+            Predicate<JsonValue> passes = value -> accepts(value.key());
+            for (JsonValue value : document.at(path())) {
                 if (passes.test(value)
-                        || (value instanceof Value.Array(var elements)
+                        || (value instanceof JsonValue.Array(var elements)
                                 && elements.stream().anyMatch(passes))) {
                     return true;
                 }
@@ -123,6 +123,6 @@ public sealed interface Selector {
     }
 
     private static byte[] missingAsNull(byte[] key) {
-        return key[0] == Collation.MISSING ? Value.NULL.key() : key;
+        return key[0] == Collation.MISSING ? JsonValue.NULL.key() : key;
     }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A record's place in a query's order.
  *
- * @param values a {@link Value#key} for each field of the sort
+ * @param values a {@link JsonValue#key} for each field of the sort
  * @param id in UTF-8
  */
 public record SortKey(List<byte[]> values, byte[] id) {

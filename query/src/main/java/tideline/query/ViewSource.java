@@ -1,7 +1,7 @@
 package tideline.query;
 
 import java.util.function.Supplier;
-import tideline.store.View;
+import tideline.store.api.View;
 
 /** Where a read gets its instant of the store, and how it shares the machine with other reads. */
 public interface ViewSource {

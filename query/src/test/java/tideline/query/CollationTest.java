@@ -43,7 +43,7 @@ class CollationTest {
 
     @Test
     void typesComeInMongoDbsOrder() {
-        byte[] before = Value.MISSING.key();
+        byte[] before = JsonValue.MISSING.key();
         for (String json : "null -1e999 9e999 \"\" \"z\" {} {\"a\":1} [] [1] [1,0] [2] false true".split(" ", -1)) {
             assertTrue(Collation.compare(before, key(json)) < 0, json);
             before = key(json);
@@ -71,6 +71,6 @@ class CollationTest {
     }
 
     private static byte[] key(String json) {
-        return Value.parse(json.getBytes(UTF_8)).key();
+        return JsonValue.parse(json.getBytes(UTF_8)).key();
     }
 }

@@ -31,7 +31,7 @@ class TopKeysTest {
 
     private void assertSorts(int count, int limit, Supplier<String> texts) {
         Supplier<byte[]> values =
-                () -> Value.parse(('"' + texts.get() + '"').getBytes(UTF_8)).key();
+                () -> JsonValue.parse(('"' + texts.get() + '"').getBytes(UTF_8)).key();
         List<SortKey> keys = IntStream.range(0, count)
                 .mapToObj(id -> new SortKey(List.of(values.get(), values.get()), ("" + id).getBytes(UTF_8)))
                 .toList();

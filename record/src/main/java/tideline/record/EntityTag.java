@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 import tideline.clock.Tag;
 
 /**

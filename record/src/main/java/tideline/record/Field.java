@@ -18,7 +18,7 @@ public record Field(String name, byte @Nullable [] json) {
         return new Field(name, json.getBytes(UTF_8));
     }
 
-    public static Field removal(String name) {
+    public static Field tombstone(String name) {
         return new Field(name, null);
     }
 

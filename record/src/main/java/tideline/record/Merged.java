@@ -9,7 +9,7 @@ import tideline.clock.Tag;
  *
  * @param tag that of the newest write visible in it
  * @param stamp of that write
- * @param body in order of name, with no removals
+ * @param body in order of name, with no tombstones
  * @param conflicts the concurrent values that lost to those in the body, in order of field and then of falling stamp
  */
 public record Merged(Key key, Tag tag, long stamp, List<Field> body, List<Conflict> conflicts) {

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.server.net.Address;
-import tideline.sync.Settings;
+import tideline.sync.model.ReplicaSettings;
 
 /**
  * All that a replica's process is told at its start.
@@ -13,7 +13,7 @@ import tideline.sync.Settings;
  * @param listen where peers may dial it, or null if it only dials
  */
 public record Config(
-        Settings replica,
+        ReplicaSettings replica,
         Path data,
         Address http,
         @Nullable Address listen,

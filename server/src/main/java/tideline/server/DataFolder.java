@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import tideline.base.disk.FileTrees;
+import tideline.server.disk.DiskReserve;
 import tideline.server.disk.Quarantine;
-import tideline.server.disk.Reserve;
-import tideline.server.disk.Trees;
 
 /**
  * A replica's folder, locked against other processes for as long as this is open.
@@ -116,12 +116,12 @@ public final class DataFolder implements Closeable {
     /** Undoes the setting up of a new folder. */
     public void erase() throws IOException {
         for (Path part : List.of(store(), log(), path.resolve(IDENTITY), path.resolve("lock"))) {
-            Trees.delete(part);
+            FileTrees.delete(part);
         }
     }
 
-    Reserve reserve() {
-        return new Reserve(path);
+    DiskReserve reserve() {
+        return new DiskReserve(path);
     }
 
     Path indexes() {

@@ -15,20 +15,20 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tideline.budget.DiskBudget;
-import tideline.budget.DiskShare;
-import tideline.budget.HeapShare;
-import tideline.budget.Limit;
+import tideline.base.budget.DiskBudget;
+import tideline.base.budget.DiskShare;
+import tideline.base.budget.HeapShare;
+import tideline.base.budget.Limit;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.query.index.QueryEngine;
-import tideline.record.DiskFullException;
-import tideline.server.api.Api;
-import tideline.server.api.CrossOrigin;
-import tideline.server.api.Metrics;
-import tideline.server.api.Node;
-import tideline.server.api.Runs;
+import tideline.server.api.HttpApi;
+import tideline.server.api.admin.Metrics;
+import tideline.server.api.auth.CrossOrigin;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.disk.Quarantine;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.HttpService;
@@ -37,17 +37,17 @@ import tideline.server.net.Address;
 import tideline.server.net.IsolatedNetwork;
 import tideline.server.net.NeighbourDiscovery;
 import tideline.server.net.SocketNetwork;
-import tideline.server.net.Sockets;
+import tideline.server.net.SocketThreads;
 import tideline.server.net.ThreadedLoop;
-import tideline.store.StoreDamagedException;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.Replica;
-import tideline.sync.Role;
-import tideline.sync.Settings;
-import tideline.sync.State;
-import tideline.sync.Storage;
 import tideline.sync.host.Host;
 import tideline.sync.host.Lane;
 import tideline.sync.host.Network;
+import tideline.sync.host.Storage;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 
 /** A running replica: its files, its loop, its links and its HTTP API, put together. */
 public final class Server implements AutoCloseable {
@@ -65,14 +65,14 @@ public final class Server implements AutoCloseable {
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final ThreadedLoop loop = new ThreadedLoop(failure::complete);
-    private final Closer resources;
+    private final ResourceStack resources;
     private final DataFolder folder;
-    private final Guard guard;
+    private final AccessGuard guard;
     private final SocketNetwork network;
     private final Replica replica;
     private final List<ClockMap> onlyInQuarantine;
     private final DiskBudget disk;
-    private final Node node;
+    private final BlockingReplica blockingReplica;
     private final HttpService http;
     private final Channel clientPort;
     private final @Nullable Channel peerPort;
@@ -81,7 +81,7 @@ public final class Server implements AutoCloseable {
     /** Returns once the replica has recovered, and answers clients and peers. */
     public static Server start(Config config) throws StartupException {
         NativeLibraries.load(config.security().tls() != null);
-        var resources = new Closer();
+        var resources = new ResourceStack();
         try {
             var server = new Server(config, resources);
             server.openDoors();
@@ -100,11 +100,11 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    private Server(Config config, Closer resources) throws IOException, StartupException {
+    private Server(Config config, ResourceStack resources) throws IOException, StartupException {
         RandomGenerator random = new SecureRandom();
         this.config = config;
         this.resources = resources;
-        guard = new Guard(config);
+        guard = new AccessGuard(config);
         folder = resources.add(DataFolder.open(config.data(), config.replica().name()));
         folder.reserve().releaseIfNeeded();
         network = resources.add(
@@ -124,12 +124,12 @@ public final class Server implements AutoCloseable {
         replica = stored.replica();
         onlyInQuarantine = stored.onlyInQuarantine();
         disk = DiskBudget.of(config.data());
-        node = new Node(replica, loop, stored.storage(), disk);
+        blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
         if (config.replica().role() == Role.TRAIN) {
-            resources.add(HeapTrimmer.start(
-                    () -> Set.of(State.CATCHING_UP, State.RESTORING).contains(replica.state())));
+            resources.add(HeapTrimmer.start(() ->
+                    Set.of(ReplicaState.CATCHING_UP, ReplicaState.RESTORING).contains(replica.state())));
         }
-        Runs runs = Runs.begin(
+        FeedEpochs feedEpochs = FeedEpochs.begin(
                 folder.runs(),
                 random.nextLong(),
                 stored.storage().log().extent().end());
@@ -142,13 +142,13 @@ public final class Server implements AutoCloseable {
         // Bodies do not give way, since they are writes themselves.
         disk.register(answers);
         disk.register(stored.store()::dropPreparedSnapshots);
-        disk.register(node::holdsTransfers);
-        var api = new Api(node, queries, runs, guard::tokens, new Metrics(this::vitals), answers);
+        disk.register(blockingReplica::holdsTransfers);
+        var api = new HttpApi(blockingReplica, queries, feedEpochs, guard::tokens, new Metrics(this::vitals), answers);
         http = new HttpService(
                 new CrossOrigin(api, guard.origins()),
                 MAX_CLIENT_CONNECTIONS,
                 new BodyBudget(bodies, HeapShare.EDITS.bytes() / EDIT_BYTES_PER_BODY_BYTE));
-        Sockets sockets = resources.add(Sockets.forClients());
+        SocketThreads sockets = resources.add(SocketThreads.forClients());
         clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));
         Address listen = isolated ? null : config.listen();
         peerPort = listen == null ? null : bind("--listen", listen, address -> network.bind(address, replica::accept));
@@ -183,13 +183,13 @@ public final class Server implements AutoCloseable {
     private void close(Duration patience) {
         try {
             clientPort.close().awaitUninterruptibly();
-            node.beginShutdown();
+            blockingReplica.beginShutdown();
             http.drain(GRACE);
             var stopped = CompletableFuture.runAsync(replica::stop, loop);
             stopped.completeOnTimeout(null, loop.isHalted() ? 0 : GRACE.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
             boolean quiet = loop.halt(patience);
-            node.endShutdown();
+            blockingReplica.endShutdown();
             network.close();
             if (quiet && http.awaitSilence(patience)) {
                 resources.close();
@@ -208,7 +208,7 @@ public final class Server implements AutoCloseable {
         loop.execute(this::tidyUntilDone);
         loop.execute(this::watchHost);
         loop.execute(this::watchRoom);
-        if (config.replica().neighbours().contains(Settings.AUTO)
+        if (config.replica().neighbours().contains(ReplicaSettings.AUTO)
                 && !config.security().isolated()) {
             resources.add(new NeighbourDiscovery(
                     peerPort == null ? null : (InetSocketAddress) peerPort.localAddress(),
@@ -262,7 +262,9 @@ public final class Server implements AutoCloseable {
                 folder.quarantine().makeRoom();
             }
             boolean reserved = folder.reserve().refill();
-            return replica.state() != State.RESTORING && folder.quarantine().clearIfSpent() && reserved;
+            return replica.state() != ReplicaState.RESTORING
+                    && folder.quarantine().clearIfSpent()
+                    && reserved;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -6,23 +6,23 @@ import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.base.disk.FileDisk;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.ByteRepair;
-import tideline.log.FileDisk;
 import tideline.log.Log;
 import tideline.log.LogDamagedException;
 import tideline.log.LogLimits;
 import tideline.server.disk.MappedPages;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
-import tideline.store.StoreDamagedException;
-import tideline.store.prepared.PreparationPolicy;
+import tideline.store.api.StoreDamagedException;
+import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.sync.Replica;
-import tideline.sync.Role;
-import tideline.sync.Settings;
-import tideline.sync.Storage;
 import tideline.sync.host.Host;
+import tideline.sync.host.Storage;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 
 /**
  * A replica, recovered from the log and the store in its data folder, and not yet started.
@@ -56,7 +56,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, List<Cl
     /** Nothing may be using the store: its native memory goes with it. */
     @Override
     public void close() {
-        try (var closing = new Closer()) {
+        try (var closing = new ResourceStack()) {
             closing.add(storage.log());
             closing.add(storage.store());
             // Only so that the next start has nothing to replay.
@@ -72,7 +72,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, List<Cl
         var disk = new FileDisk(folder.log());
         Quarantine quarantine = folder.quarantine();
         quarantine.bequeath(disk);
-        try (var opened = new Closer()) {
+        try (var opened = new ResourceStack()) {
             Log log = opened.add(
                     Log.open(disk, lineage, LogLimits.of(config.logRetention().toMillis(), config.logMaxBytes())));
             if (log.extent().oldest().isEmpty() && quarantine.onlyInStores().isEmpty()) {
@@ -98,9 +98,9 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, List<Cl
         }
     }
 
-    private static Settings settingsFor(Config config, DataFolder folder) throws IOException {
-        Settings given = config.replica();
-        return given.reclaimAfterMillis() == Settings.NEVER && folder.reclaimsByDefault()
+    private static ReplicaSettings settingsFor(Config config, DataFolder folder) throws IOException {
+        ReplicaSettings given = config.replica();
+        return given.reclaimAfterMillis() == ReplicaSettings.NEVER && folder.reclaimsByDefault()
                 ? given.withReclaimAfter(DEFAULT_RECLAIM_AFTER.toMillis())
                 : given;
     }

@@ -2,7 +2,7 @@ package tideline.server;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tideline.store.StoreDamagedException;
+import tideline.store.api.StoreDamagedException;
 
 /** Keeps a server running through damage to its store, by starting it again on a new one. Nobody need be there. */
 public final class Supervisor implements AutoCloseable {

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.server.disk.MappedPages;
@@ -45,9 +45,9 @@ class LineageMemoryTest {
                 .sum();
         assertEquals(1 << 20, heapBytes);
         ClockMap map = ClockMap.of(List.of(heads));
-        List<Clock> all = new Coverage(lineage, ClockMap.EMPTY).clocksMissing(map);
+        List<Clock> all = new CausalContext(lineage, ClockMap.EMPTY).clocksMissing(map);
         assertEquals(DAYS * WRITERS, all.size());
         assertEquals("w7", all.get(7 + 100 * WRITERS).writer());
-        assertTrue(new Coverage(lineage, map).covers(new Tag(all.getFirst().id(), 10)));
+        assertTrue(new CausalContext(lineage, map).covers(new Tag(all.getFirst().id(), 10)));
     }
 }

@@ -15,8 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.server.disk.Trees;
-import tideline.sync.Role;
+import tideline.base.disk.FileTrees;
+import tideline.sync.model.Role;
 
 /** A depot with no peers loses writes that have left its log, while the one train that also has them is away. */
 class OnlyCopyTest {
@@ -89,7 +89,7 @@ class OnlyCopyTest {
 
     @Test
     void aStoreWhoseLogHasGoneIsKeptUntilAnOperatorAcceptsTheLoss() throws Exception {
-        Trees.delete(file("log"));
+        FileTrees.delete(file("log"));
         try (var depot = depot()) {
             assertRestoring(depot);
         }

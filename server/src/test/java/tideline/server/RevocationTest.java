@@ -15,8 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
-import tideline.server.certs.Authority;
-import tideline.sync.Role;
+import tideline.server.certs.CertificateAuthority;
+import tideline.sync.model.Role;
 
 /** Each replica has a certificate folder of its own here, which the authority does not update. */
 class RevocationTest {
@@ -26,11 +26,11 @@ class RevocationTest {
     @TempDir
     Path dir;
 
-    private Authority authority;
+    private CertificateAuthority authority;
 
     @BeforeEach
     void makeAuthority() throws Exception {
-        authority = Authority.create(dir.resolve("authority"), "fleet");
+        authority = CertificateAuthority.create(dir.resolve("authority"), "fleet");
     }
 
     @Test
@@ -83,7 +83,7 @@ class RevocationTest {
     @Test
     void aTrainFromAnotherAuthorityIsToldSo() throws Exception {
         Path depotsFolder = issue("depot-1", DAY);
-        authority = Authority.create(dir.resolve("other"), "other");
+        authority = CertificateAuthority.create(dir.resolve("other"), "other");
         Path trustsOwn = issue("train-1", DAY);
         Path trustsBoth = issue("train-2", DAY);
         Files.writeString(

@@ -18,8 +18,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileDisk;
 import tideline.clock.Lineage;
-import tideline.log.FileDisk;
 import tideline.log.LogInspection;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -28,9 +28,9 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.store.RocksStore;
-import tideline.sync.Role;
-import tideline.sync.Settings;
-import tideline.sync.Tuning;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
 
 /** Real stores rot, and no client reads the bad part. */
 class RotTest {
@@ -46,7 +46,7 @@ class RotTest {
                 write(train);
                 eventually("the log is cut", () -> !Files.exists(file("log/000000000001.log")));
             }
-            DamageTest.spoil(DamageTest.largestTable(file("store")), 1);
+            RecoveryFromDamageTest.spoil(RecoveryFromDamageTest.largestTable(file("store")), 1);
 
             try (var train = train("127.0.0.1:1")) {
                 eventually(
@@ -113,8 +113,8 @@ class RotTest {
 
     /** It keeps no log that it need not, and scrubs as fast as it can. */
     private TestServer train(String depot) throws StartupException {
-        Settings settings = new Settings("train", Role.TRAIN, null, List.of(depot), null)
-                .withTuning(Tuning.DEFAULT.withScrubRate(1L << 30));
+        ReplicaSettings settings = new ReplicaSettings("train", Role.TRAIN, null, List.of(depot), null)
+                .withTuning(SyncTuning.DEFAULT.withScrubRate(1L << 30));
         return new TestServer(
                 new Config(settings, file(""), ANY_PORT, null, Duration.ofMillis(10), 1L << 30, LOOPBACK_ONLY));
     }

@@ -29,16 +29,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
-import tideline.server.certs.Authority;
+import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.Credentials;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.ThreadedLoop;
-import tideline.sync.Role;
 import tideline.sync.host.Connection;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
-import tideline.sync.wire.Versions;
 
 class SecurityTest {
     private static final String RECORD = "/v1/records/c/1";
@@ -47,16 +47,16 @@ class SecurityTest {
     @TempDir
     Path dir;
 
-    private Authority fleet;
+    private CertificateAuthority fleet;
 
     @BeforeEach
     void makeAuthority() throws Exception {
-        fleet = Authority.create(dir.resolve("fleet"), "fleet");
+        fleet = CertificateAuthority.create(dir.resolve("fleet"), "fleet");
     }
 
     @Test
     void onlyTheFleetsOwnCertificatesOpenALink() throws Exception {
-        Path forged = issue(Authority.create(dir.resolve("forgers"), "fleet"), "train-2");
+        Path forged = issue(CertificateAuthority.create(dir.resolve("forgers"), "fleet"), "train-2");
         // The forger is happy to trust the real fleet, so it is the depot that has to refuse.
         for (String file : List.of("ca.pem", "revoked.pem")) {
             Files.copy(dir.resolve("fleet").resolve(file), forged.resolve(file), StandardCopyOption.REPLACE_EXISTING);
@@ -76,7 +76,7 @@ class SecurityTest {
     @Test
     void aCertificateIsGoodForItsOwnNameOnly() throws Exception {
         var credentials = new Credentials(issue(fleet, "train-1"), "train-1");
-        var hello = new Message.Hello(Versions.NEWEST, "train-2", Role.TRAIN, 1, Membership.NONE);
+        var hello = new Message.Hello(ProtocolVersions.NEWEST, "train-2", Role.TRAIN, 1, Membership.NONE);
         var codec = new Codec();
         var refusal = new CompletableFuture<String>();
         var loop = new ThreadedLoop(refusal::completeExceptionally);
@@ -284,7 +284,7 @@ class SecurityTest {
                 .status();
     }
 
-    private static Path issue(Authority authority, String name) throws Exception {
+    private static Path issue(CertificateAuthority authority, String name) throws Exception {
         return authority.issue(name, List.of(), Duration.ofDays(1));
     }
 

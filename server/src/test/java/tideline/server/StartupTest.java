@@ -13,10 +13,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
-import tideline.server.certs.Authority;
+import tideline.server.certs.CertificateAuthority;
 import tideline.server.net.Address;
-import tideline.sync.Role;
-import tideline.sync.Settings;
+import tideline.server.text.Units;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 
 class StartupTest {
     private static final Address EVERYWHERE = new Address("0.0.0.0", 0);
@@ -47,7 +48,8 @@ class StartupTest {
 
     @Test
     void nothingUnprotectedGoesBeyondLoopback() throws Exception {
-        Path tls = Authority.create(dir.resolve("ca"), "fleet").issue("depot-1", List.of(), Duration.ofDays(1));
+        Path tls =
+                CertificateAuthority.create(dir.resolve("ca"), "fleet").issue("depot-1", List.of(), Duration.ofDays(1));
         assertRefused(config("depot-1", EVERYWHERE, LOOPBACK_ONLY), "--http 0.0.0.0:0 is not a loopback address");
         assertRefused(config("depot-1", ANY_PORT, LOOPBACK_ONLY, "192.0.2.1:7500"), "--peer 192.0.2.1:7500 is not");
         assertRefused(config("depot-1", EVERYWHERE, new Security(tls, false, null, false)), "need a token");
@@ -66,7 +68,7 @@ class StartupTest {
     }
 
     private Config config(String name, Address http, Security security, String... peers) {
-        var settings = new Settings(name, Role.DEPOT, null, List.of(peers), null);
+        var settings = new ReplicaSettings(name, Role.DEPOT, null, List.of(peers), null);
         return new Config(settings, dir.resolve("data"), http, ANY_PORT, Duration.ofHours(6), 1 << 30, security);
     }
 

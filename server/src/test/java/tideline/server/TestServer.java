@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import tideline.server.Config.Security;
 import tideline.server.net.Address;
-import tideline.sync.Role;
-import tideline.sync.Settings;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 
 /** A real replica inside the test's process, on free ports, with the shortest ways to call it. */
 public final class TestServer implements AutoCloseable {
@@ -69,7 +69,7 @@ public final class TestServer implements AutoCloseable {
 
     /** Its data goes in a folder of its name. */
     public static Config config(Path dir, String name, Role role, Security security, String... peers) {
-        var settings = new Settings(name, role, null, List.of(peers), null);
+        var settings = new ReplicaSettings(name, role, null, List.of(peers), null);
         Address listen = role == Role.DEPOT ? ANY_PORT : null;
         return new Config(settings, dir.resolve(name), ANY_PORT, listen, Duration.ofHours(6), 1L << 30, security);
     }

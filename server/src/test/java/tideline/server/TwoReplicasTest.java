@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
 import tideline.server.net.Address;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 class TwoReplicasTest {
     private static final String NOBODY = "127.0.0.1:1";

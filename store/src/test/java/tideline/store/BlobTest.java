@@ -19,10 +19,11 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.merge.LargeRecord;
+import tideline.store.api.View;
 import tideline.store.rocks.BlobKeys;
-import tideline.store.rocks.Database;
-import tideline.store.rocks.Edition;
-import tideline.store.run.Keys;
+import tideline.store.rocks.DiskView;
+import tideline.store.rocks.RocksDatabase;
+import tideline.store.row.RowKeys;
 import tideline.store.work.SystemHost;
 
 class BlobTest {
@@ -38,7 +39,7 @@ class BlobTest {
             assertEquals(
                     100, TestReplica.export(replica.store).getFirst().body().size());
         }
-        inspect(disk -> assertFalse(disk.row(Keys.of(key("r"))).blobs().isEmpty()));
+        inspect(disk -> assertFalse(disk.row(RowKeys.of(key("r"))).blobs().isEmpty()));
     }
 
     @Test
@@ -62,7 +63,7 @@ class BlobTest {
         }
         inspect(disk -> {
             try (BlobKeys keys = disk.blobKeys()) {
-                assertNull(keys.after(Keys.first()));
+                assertNull(keys.after(RowKeys.first()));
             }
         });
     }
@@ -91,9 +92,9 @@ class BlobTest {
         replica.store.flush();
     }
 
-    private void inspect(Consumer<Edition> check) {
-        try (Database database = Database.open(folder, new SystemHost())) {
-            Edition disk = database.edition();
+    private void inspect(Consumer<DiskView> check) {
+        try (RocksDatabase database = RocksDatabase.open(folder, new SystemHost())) {
+            DiskView disk = database.diskView();
             try {
                 check.accept(disk);
             } finally {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -24,12 +24,14 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
-import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
-import tideline.store.run.Fold;
-import tideline.store.run.Joined;
-import tideline.store.run.Keys;
-import tideline.store.run.Run;
+import tideline.record.origin.WritePreparer;
+import tideline.store.api.View;
+import tideline.store.memtable.MemtableBudget;
+import tideline.store.row.OperandList;
+import tideline.store.row.RowKeys;
+import tideline.store.row.SortedRun;
+import tideline.store.row.WriteSorter;
 
 class ContentionTest {
     private static final int WRITERS = 2_400;
@@ -48,7 +50,7 @@ class ContentionTest {
                 List<Write> writes = new ArrayList<>();
                 for (int writer = 0; writer < WRITERS; writer++) {
                     RecordState held = shown;
-                    writes.addAll(new Origin(fleet, "w" + writer, _ -> held)
+                    writes.addAll(new WritePreparer(fleet, "w" + writer, _ -> held)
                             .prepare(
                                     List.of(put("hot", "n", "" + round)),
                                     new Tag(writer, round),
@@ -116,18 +118,18 @@ class ContentionTest {
                 last = List.of(Field.of("large", (round + 1) + "0".repeat(1 << 20)), Field.of("round" + round, "1"));
                 replica.write(List.of(new Edit(Op.PATCH, Merge.LATEST, key("r"), last, List.of())), 0);
             }
-            Joined joined = new Joined();
-            Run.appendStates(
+            OperandList operands = new OperandList();
+            SortedRun.appendStates(
                     replica.log.stream()
-                            .map(write -> Fold.writes(List.of(write)))
+                            .map(write -> WriteSorter.writes(List.of(write)))
                             .toList(),
-                    Keys.of(key("r")),
-                    joined);
+                    RowKeys.of(key("r")),
+                    operands);
             ByteWriter copied = new ByteWriter();
-            joined.appendTo(copied);
+            operands.appendTo(copied);
             assertTrue(copied.size() < 12 << 20, copied.size() + " bytes were copied");
             Merged record = TestReplica.export(replica.store).getFirst();
-            assertTrue(record.equals(joined.toRecord().visible(key("r"))));
+            assertTrue(record.equals(operands.toRecord().visible(key("r"))));
             assertTrue(record.body().size() == 26 && record.body().containsAll(last));
             replica.store.flush();
             assertTrue(List.of(record).equals(TestReplica.export(replica.store)));
@@ -139,7 +141,7 @@ class ContentionTest {
     void localWritesRemoteWritesAndFlushesRaceAndEveryViewMatchesItsMap() {
         try (TestReplica depot = new TestReplica("depot", root.resolve("depot"), TestReplica.ORDINARY);
                 TestReplica train =
-                        new TestReplica("train", root.resolve("train"), new Budget(4 << 10, 16 << 10, 100))) {
+                        new TestReplica("train", root.resolve("train"), new MemtableBudget(4 << 10, 16 << 10, 100))) {
             List<Write> remote = depot.write(
                     IntStream.range(0, 2_000)
                             .mapToObj(i -> put("remote" + i, "n", "1"))
@@ -175,7 +177,7 @@ class ContentionTest {
     }
 
     private static List<Write> firstWriteOf(int writer, Lineage fleet) {
-        return new Origin(fleet, "w" + writer, _ -> RecordState.EMPTY)
+        return new WritePreparer(fleet, "w" + writer, _ -> RecordState.EMPTY)
                 .prepare(List.of(put("hot", "n", "" + writer)), new Tag(writer, 1), 0, writer);
     }
 }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.Merged;
+import tideline.store.api.StoreDamagedException;
 
 class FlippedBitsTest {
     private static final int FLIPS_PER_FILE = Integer.getInteger("flips", 8);

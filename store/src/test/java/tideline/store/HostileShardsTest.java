@@ -11,13 +11,14 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
-import tideline.clock.MalformedException;
-import tideline.store.snapshot.Chunk;
-import tideline.store.snapshot.Chunk.Kind;
-import tideline.store.snapshot.ChunkMaker;
-import tideline.store.snapshot.ShardMerger;
+import tideline.store.api.SnapshotInstaller;
+import tideline.store.snapshot.ChunkFrame;
+import tideline.store.snapshot.ChunkFrame.Kind;
+import tideline.store.snapshot.install.ShardMerger;
+import tideline.store.snapshot.write.SnapshotScanner;
 
 /** Chunks of a prepared snapshot that have sound checksums and numbers, and lie. */
 class HostileShardsTest {
@@ -60,17 +61,17 @@ class HostileShardsTest {
 
     private static void send(TestReplica depot, ClockMap map, List<Payload> middle, TestReplica train) {
         List<Payload> all = new ArrayList<>();
-        ChunkMaker.writeOpening(
+        SnapshotScanner.writeOpening(
                 map,
                 0,
-                new Coverage(depot.lineage, ClockMap.EMPTY),
+                new CausalContext(depot.lineage, ClockMap.EMPTY),
                 (kind, bytes) -> all.add(new Payload(kind, bytes)));
         all.addAll(middle);
         all.add(new Payload(Kind.END, new byte[0]));
         try (SnapshotInstaller installer = train.store.stageSnapshot()) {
             installer.begin(map);
             for (int number = 0; number < all.size(); number++) {
-                installer.add(new Chunk(
+                installer.add(new ChunkFrame(
                                 all.get(number).kind(),
                                 1,
                                 number,

@@ -15,11 +15,11 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
-import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -29,12 +29,12 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.merge.EntrySource;
+import tideline.record.merge.ImpliedTombstones;
 import tideline.record.merge.LargeRecord;
-import tideline.record.merge.LostRemovals;
-import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.Reduction;
 import tideline.record.merge.StoredRecord;
+import tideline.record.merge.StreamedReduction;
+import tideline.record.origin.WritePreparer;
 
 /** The merge rules alone against the model. With no disk, it can afford far more histories than {@link StoreModelTest}. */
 class MergeModelTest {
@@ -48,9 +48,9 @@ class MergeModelTest {
         new History(random, true).run();
     }
 
-    /** The model never forgets a removal. */
+    /** The model never forgets a tombstone. */
     @Property(tries = 1_000, shrinking = ShrinkingMode.OFF)
-    void soTheyDoWhenReplicasReclaimRemovalsAtAnyTime(@ForAll Random random) {
+    void soTheyDoWhenReplicasReclaimTombstonesAtAnyTime(@ForAll Random random) {
         new History(random, random.nextInt(4) == 0).reclaiming().run();
     }
 
@@ -152,7 +152,8 @@ class MergeModelTest {
                         .toList();
                 long highestStamp = log.stream().mapToLong(Write::stamp).max().orElse(0);
                 List<Write> writes = random.nextBoolean()
-                        ? new Origin(lineage, name, this::stored).prepare(edits, next, highestStamp, random.nextInt(20))
+                        ? new WritePreparer(lineage, name, this::stored)
+                                .prepare(edits, next, highestStamp, random.nextInt(20))
                         : prepareInParts(edits, highestStamp);
                 next = new Tag(next.clock(), next.tick() + writes.size());
                 for (int i = 0; i < writes.size(); i++) {
@@ -168,7 +169,7 @@ class MergeModelTest {
 
             /** As for a commit of very many fields, but with a part for every field or two. */
             private List<Write> prepareInParts(List<Edit> edits, long highestStamp) {
-                return Origin.prepare(
+                return WritePreparer.prepare(
                         edits,
                         next,
                         highestStamp,
@@ -182,7 +183,7 @@ class MergeModelTest {
             }
 
             void takeSnapshot(Replica source) {
-                Coverage base = new Coverage(lineage, ClockMap.of(held));
+                CausalContext base = new CausalContext(lineage, ClockMap.of(held));
                 if (base.covers(source.reclaimed)) {
                     Map.copyOf(source.states).forEach((key, state) -> merge(key, lacking(state, base)));
                 } else {
@@ -197,26 +198,26 @@ class MergeModelTest {
                 List<Write> earlier = log.subList(0, random.nextInt(log.size() + 1));
                 reclaimed = reclaimed.join(
                         ClockMap.of(earlier.stream().map(Write::tag).toList()), lineage);
-                Coverage removers = new Coverage(lineage, reclaimed);
+                CausalContext removers = new CausalContext(lineage, reclaimed);
                 states.replaceAll((key, state) -> {
                     if (random.nextInt(4) == 0) {
                         return state;
                     }
                     return isLarge
-                            ? all(large(state, random.nextInt(2_000)).reclaim(new Horizon(removers)))
+                            ? all(large(state, random.nextInt(2_000)).reclaim(new CachedCausalContext(removers)))
                             : state.reclaiming(removers);
                 });
             }
 
-            private void join(Key key, Replica source, Coverage base) {
+            private void join(Key key, Replica source, CausalContext base) {
                 merge(key, source.state(key).lacking(base));
                 List<byte[]> lost = new ArrayList<>();
-                LostRemovals.find(
+                ImpliedTombstones.find(
                         stored(key),
                         source.stored(key),
-                        new Horizon(new Coverage(lineage, source.reclaimed)),
+                        new CachedCausalContext(new CausalContext(lineage, source.reclaimed)),
                         lost::add);
-                lost.forEach(removal -> merge(key, new RecordState(removal)));
+                lost.forEach(tombstone -> merge(key, new RecordState(tombstone)));
             }
 
             RecordState state(Key key) {
@@ -227,14 +228,14 @@ class MergeModelTest {
                 return isLarge ? large(state(key), random.nextInt(2_000)) : state(key);
             }
 
-            private RecordState lacking(RecordState state, Coverage base) {
+            private RecordState lacking(RecordState state, CausalContext base) {
                 if (!isLarge) {
                     return state.lacking(base);
                 }
                 // A whole snapshot brings second copies of versions, each with a different part of it left.
                 return !reclaims && random.nextBoolean()
                         ? state
-                        : all(large(state, random.nextInt(2_000)).reduceLacking(new Horizon(base)));
+                        : all(large(state, random.nextInt(2_000)).reduceLacking(new CachedCausalContext(base)));
             }
 
             private void merge(Key key, RecordState more) {
@@ -256,7 +257,7 @@ class MergeModelTest {
                 states.put(key, reduced);
             }
 
-            private static RecordState all(Reduction entries) {
+            private static RecordState all(StreamedReduction entries) {
                 ByteWriter out = new ByteWriter();
                 entries.appendAll(out);
                 assertEquals(out.size(), entries.sizeBytes());

@@ -22,8 +22,9 @@ import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.store.prepared.PreparationPolicy;
-import tideline.store.prepared.SnapshotPreparer;
+import tideline.store.api.PreparedSnapshot;
+import tideline.store.snapshot.prepared.PreparationPolicy;
+import tideline.store.snapshot.prepared.SnapshotPreparer;
 import tideline.store.work.StoreHost;
 import tideline.store.work.SystemHost;
 

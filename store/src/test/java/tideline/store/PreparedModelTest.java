@@ -16,6 +16,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import tideline.record.Edit;
 import tideline.record.Write;
+import tideline.store.memtable.MemtableBudget;
 
 /**
  * Trains that exchange writes with a depot and with one another, so that their maps are no prefix of its history, and
@@ -50,7 +51,7 @@ class PreparedModelTest {
                 // The smaller heap has no room to merge a shard at once.
                 long heapBytes = trains.isEmpty() ? 4_000 : 1 << 30;
                 trains.add(new TestReplica(
-                        name, folder.resolve("" + trains.size()), new Budget(1 << 30, heapBytes, pageBytes)));
+                        name, folder.resolve("" + trains.size()), new MemtableBudget(1 << 30, heapBytes, pageBytes)));
                 trains.getLast().startClock(random.nextLong());
             }
             for (int step = 0, installed = 0; installed < snapshots; step++) {

@@ -33,7 +33,9 @@ public final class RandomEdits {
         for (String name : NAMES) {
             if (op != Op.DELETE && random.nextBoolean()) {
                 fields.add(
-                        op == Op.PATCH && random.nextInt(5) == 0 ? Field.removal(name) : Field.of(name, value(random)));
+                        op == Op.PATCH && random.nextInt(5) == 0
+                                ? Field.tombstone(name)
+                                : Field.of(name, value(random)));
             }
         }
         if (op != Op.DELETE && random.nextInt(30) == 0) {

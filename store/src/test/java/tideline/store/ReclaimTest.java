@@ -29,7 +29,11 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.merge.RecordState;
-import tideline.store.run.Keys;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotInstaller;
+import tideline.store.api.View;
+import tideline.store.row.RowKeys;
 
 class ReclaimTest {
     private Path root;
@@ -68,7 +72,7 @@ class ReclaimTest {
         int written = 0;
         for (int round = 0; round < 3; round++) {
             depot.startClock(round);
-            // Each replaces another clock's value, and so leaves a removal in its row.
+            // Each replaces another clock's value, and so leaves a tombstone in its row.
             depot.write(edits(20_000, i -> patch("r" + i, Field.of("n", "1"))), 0);
             depot.store.reclaim(depot.store.applied());
             for (var sweep = CompletableFuture.runAsync(depot.store::sweep); !sweep.isDone(); ) {
@@ -199,7 +203,7 @@ class ReclaimTest {
         reclaimAll(depot);
 
         try (SnapshotInstaller installer = train.store.stageSnapshot()) {
-            for (byte[] fromKey : List.of(new byte[0], Keys.of(key("b")))) {
+            for (byte[] fromKey : List.of(new byte[0], RowKeys.of(key("b")))) {
                 installer.begin(depot.store.applied());
                 TestReplica.stage(depot.snapshot(train.store.applied(), fromKey), installer);
             }
@@ -213,17 +217,17 @@ class ReclaimTest {
         Random random = new Random();
         depot.write(edits(800, i -> patch("wide", Field.of("f" + i, noise(random)))), 0);
         train.installFrom(depot, ClockMap.EMPTY);
-        depot.write(edits(100, i -> patch("wide", Field.removal("f" + 8 * i))), 0);
-        depot.write(edits(60_000, i -> patch("removals", Field.of("f" + i, "1"))), 0);
-        depot.write(edits(59_999, i -> patch("removals", Field.removal("f" + (i + 1)))), 0);
+        depot.write(edits(100, i -> patch("wide", Field.tombstone("f" + 8 * i))), 0);
+        depot.write(edits(60_000, i -> patch("tombstones", Field.of("f" + i, "1"))), 0);
+        depot.write(edits(59_999, i -> patch("tombstones", Field.tombstone("f" + (i + 1)))), 0);
         reclaimAll(depot);
 
         train.installFrom(depot, train.store.applied());
         try (View own = train.store.view();
                 View theirs = depot.store.view()) {
             assertEquals(700, own.get(key("wide")).body().size());
-            assertEquals(theirs.get(key("removals")), own.get(key("removals")));
-            assertTrue(theirs.find(key("removals")) instanceof RecordState state && state.bytes().length < 100);
+            assertEquals(theirs.get(key("tombstones")), own.get(key("tombstones")));
+            assertTrue(theirs.find(key("tombstones")) instanceof RecordState state && state.bytes().length < 100);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.store.memtable.HugeRecordScenario;
 
 class SmallHeapTest {
     @Test

@@ -17,12 +17,14 @@ import java.util.function.UnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
+import tideline.store.api.View;
+import tideline.store.memtable.MemtableBudget;
 
 /** Real stores that write, exchange deltas and snapshots, flush and crash at random, and always match the model. */
 class StoreModelTest {
@@ -31,23 +33,23 @@ class StoreModelTest {
         run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES, false);
     }
 
-    /** The model never forgets a removal. */
+    /** The model never forgets a tombstone. */
     @Property(tries = 8, shrinking = ShrinkingMode.OFF)
-    void soItDoesWhenStoresReclaimRemovalsAtAnyTime(@ForAll Random random) throws IOException {
+    void soItDoesWhenStoresReclaimTombstonesAtAnyTime(@ForAll Random random) throws IOException {
         run(random, UnaryOperator.identity(), TestReplica.SMALL_PAGES, true);
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
     void soItDoesWhenRecordsGoInAndOutOfBlobs(@ForAll Random random) throws IOException {
-        run(random, edit -> RandomEdits.inflate(edit, random), new Budget(1 << 30, 1 << 30, 300 << 10), false);
+        run(random, edit -> RandomEdits.inflate(edit, random), new MemtableBudget(1 << 30, 1 << 30, 300 << 10), false);
     }
 
     @Property(tries = 1, shrinking = ShrinkingMode.OFF)
     void soItDoesWhenRecordsInBlobsAreReclaimed(@ForAll Random random) throws IOException {
-        run(random, edit -> RandomEdits.inflate(edit, random), new Budget(1 << 30, 1 << 30, 300 << 10), true);
+        run(random, edit -> RandomEdits.inflate(edit, random), new MemtableBudget(1 << 30, 1 << 30, 300 << 10), true);
     }
 
-    private static void run(Random random, UnaryOperator<Edit> shape, Budget budget, boolean reclaims)
+    private static void run(Random random, UnaryOperator<Edit> shape, MemtableBudget budget, boolean reclaims)
             throws IOException {
         Path folder = Files.createTempDirectory("store-model");
         Model model = new Model();
@@ -117,9 +119,9 @@ class StoreModelTest {
             for (Key key : RandomEdits.KEYS) {
                 assertEquals(model.read(key, held), view.get(key));
             }
-            Coverage applied = new Coverage(replica.lineage, view.applied());
+            CausalContext applied = new CausalContext(replica.lineage, view.applied());
             assertTrue(held.stream().allMatch(applied::covers));
-            assertEquals(held.size(), new Coverage(replica.lineage, ClockMap.EMPTY).countMissing(view.applied()));
+            assertEquals(held.size(), new CausalContext(replica.lineage, ClockMap.EMPTY).countMissing(view.applied()));
         }
         assertEquals(
                 RandomEdits.KEYS.stream()

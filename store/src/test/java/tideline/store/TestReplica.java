@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
-import tideline.clock.Spans;
 import tideline.clock.Tag;
+import tideline.clock.TickRanges;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -26,26 +26,33 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotInstaller;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.Store;
+import tideline.store.api.View;
+import tideline.store.memtable.MemtableBudget;
 
 /** A real store with as little around it as will drive it: a clock, and a list for a log. */
-final class TestReplica implements AutoCloseable {
+public final class TestReplica implements AutoCloseable {
     /** Flushes only when told to, and cuts snapshots into many chunks. */
-    static final Budget SMALL_PAGES = new Budget(1 << 30, 1 << 30, 100);
+    public static final MemtableBudget SMALL_PAGES = new MemtableBudget(1 << 30, 1 << 30, 100);
 
-    static final Budget ORDINARY = Budget.forHeap(1 << 30);
+    public static final MemtableBudget ORDINARY = MemtableBudget.forHeap(1 << 30);
 
-    final String name;
-    final Path folder;
-    final Lineage lineage = new Lineage();
+    public final String name;
+    public final Path folder;
+    public final Lineage lineage = new Lineage();
 
     /** Every write held, in an order in which they may be delivered. */
-    final List<Write> log = new ArrayList<>();
+    public final List<Write> log = new ArrayList<>();
 
-    RocksStore store;
-    private final Budget budget;
+    public RocksStore store;
+    private final MemtableBudget budget;
     private Tag next;
 
-    TestReplica(String name, Path folder, Budget budget) {
+    public TestReplica(String name, Path folder, MemtableBudget budget) {
         this.name = name;
         this.folder = folder;
         this.budget = budget;
@@ -53,15 +60,15 @@ final class TestReplica implements AutoCloseable {
         startClock(ThreadLocalRandom.current().nextLong());
     }
 
-    static Edit put(String id, String field, String json) {
+    public static Edit put(String id, String field, String json) {
         return new Edit(Op.PUT, Merge.KEEP, key(id), List.of(Field.of(field, json)), List.of());
     }
 
-    static Key key(String id) {
+    public static Key key(String id) {
         return new Key("things", id);
     }
 
-    static List<Merged> export(Store store) {
+    public static List<Merged> export(Store store) {
         try (View view = store.view()) {
             return records(view.all(null));
         }
@@ -100,7 +107,7 @@ final class TestReplica implements AutoCloseable {
         next = new Tag(id, 1);
     }
 
-    List<Write> write(List<Edit> edits, long wallMillis) {
+    public List<Write> write(List<Edit> edits, long wallMillis) {
         List<Write> writes =
                 FittedWrites.of(store.prepare(edits, name, next, wallMillis)).writes();
         if (next.tick() == 1) {
@@ -110,28 +117,28 @@ final class TestReplica implements AutoCloseable {
         next = new Tag(next.clock(), next.tick() + writes.size());
         log.addAll(writes);
         store.applyLocal(
-                writes, List.of(Spans.of(writes.stream().map(Write::tag).toList(), lineage::require)));
+                writes, List.of(TickRanges.of(writes.stream().map(Write::tag).toList(), lineage::require)));
         return writes;
     }
 
     /** What another replica has and this one lacks, in the other's order. */
-    List<Write> missingFrom(TestReplica source) {
-        Coverage held = new Coverage(lineage, store.applied());
+    public List<Write> missingFrom(TestReplica source) {
+        CausalContext held = new CausalContext(lineage, store.applied());
         return source.log.stream().filter(write -> !held.covers(write.tag())).toList();
     }
 
-    void receive(List<Write> writes, Lineage theirs) {
+    public void receive(List<Write> writes, Lineage theirs) {
         List<Block> blocks = Blocks.encode(writes, theirs);
-        blocks.forEach(block -> block.spans().openings().forEach(lineage::add));
+        blocks.forEach(block -> block.ranges().openings().forEach(lineage::add));
         store.apply(blocks);
         log.addAll(writes);
     }
 
-    List<byte[]> snapshot(ClockMap base) {
+    public List<byte[]> snapshot(ClockMap base) {
         return snapshot(base, new byte[0]).stream().map(SnapshotChunk::bytes).toList();
     }
 
-    List<SnapshotChunk> snapshot(ClockMap base, byte[] fromKey) {
+    public List<SnapshotChunk> snapshot(ClockMap base, byte[] fromKey) {
         List<SnapshotChunk> chunks = new ArrayList<>();
         try (SnapshotReader reader = store.readSnapshot(base, fromKey)) {
             for (SnapshotChunk chunk = reader.nextChunk(); chunk != null; chunk = reader.nextChunk()) {
@@ -141,7 +148,7 @@ final class TestReplica implements AutoCloseable {
         return chunks;
     }
 
-    void installFrom(TestReplica source, ClockMap base) {
+    public void installFrom(TestReplica source, ClockMap base) {
         List<Write> missing = missingFrom(source);
         try (SnapshotInstaller installer = store.stageSnapshot()) {
             installer.begin(source.store.applied());
@@ -151,7 +158,7 @@ final class TestReplica implements AutoCloseable {
         log.addAll(missing);
     }
 
-    static void stage(List<SnapshotChunk> chunks, SnapshotInstaller installer) {
+    public static void stage(List<SnapshotChunk> chunks, SnapshotInstaller installer) {
         for (SnapshotChunk chunk : chunks) {
             installer.add(chunk.bytes());
             if (chunk.completeBefore() != null) {

@@ -5,35 +5,41 @@ import java.util.function.Consumer;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
-import tideline.log.Extent;
+import tideline.log.LogExtent;
 import tideline.record.Edit;
+import tideline.sync.catchup.CatchUpPermit;
+import tideline.sync.catchup.Sink;
+import tideline.sync.catchup.Source;
+import tideline.sync.commit.Applier;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.GroupCommitter;
+import tideline.sync.commit.Salvager;
+import tideline.sync.commit.StoreRecovery;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.commit.VisibleMap;
+import tideline.sync.commit.Waiters;
 import tideline.sync.host.Connection;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Host;
-import tideline.sync.link.Fleet;
-import tideline.sync.link.Links;
+import tideline.sync.host.Storage;
 import tideline.sync.link.Parts;
-import tideline.sync.link.Standing;
-import tideline.sync.local.Applier;
-import tideline.sync.local.Committer;
-import tideline.sync.local.Confirmations;
-import tideline.sync.local.Context;
-import tideline.sync.local.Counters;
-import tideline.sync.local.Held;
-import tideline.sync.local.KnownDepots;
-import tideline.sync.local.Leases;
-import tideline.sync.local.Memo;
-import tideline.sync.local.MemoKeeper;
-import tideline.sync.local.Replay;
-import tideline.sync.local.Salvager;
-import tideline.sync.local.Shown;
-import tideline.sync.local.Upkeep;
-import tideline.sync.local.Waiters;
-import tideline.sync.receive.Installation;
-import tideline.sync.receive.Sink;
-import tideline.sync.receive.Turn;
-import tideline.sync.reclaim.Reclaimer;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.KnownDepots;
+import tideline.sync.metadata.MetadataSaver;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.model.ClockMaps;
+import tideline.sync.model.LinkCounters;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.WriteOutcome;
+import tideline.sync.retention.LogLeases;
+import tideline.sync.retention.LogMaintenance;
+import tideline.sync.retention.Reclaimer;
 import tideline.sync.scrub.Scrubber;
-import tideline.sync.send.Source;
+import tideline.sync.snapshot.SnapshotInstallation;
+import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.topology.LinkManager;
 
 /**
  * One copy of the database, and its links to others. It only decides: time, randomness, threads, disk and network are
@@ -48,57 +54,58 @@ public final class Replica {
     /** Thousands of commits a second would otherwise each be followed by a look at every link. */
     private static final long SETTLE_MILLIS = 5;
 
-    private final Context context;
-    private final Counters counters = new Counters();
+    private final Environment env;
+    private final LinkCounters counters = new LinkCounters();
     private final Waiters waiters = new Waiters();
-    private final Shown shown;
-    private final Held readable;
+    private final VisibleMap visible;
+    private final TrackedMap readable;
     private final Source source;
     private final Sink sink;
-    private final Fleet fleet;
+    private final FleetMembership fleet;
     private final Salvager salvager;
-    private final Standing standing;
-    private final MemoKeeper memoKeeper;
+    private final ReplicaStateTracker stateTracker;
+    private final MetadataSaver metadataSaver;
     private final Scrubber scrubber;
     private final Reclaimer reclaimer;
-    private final Links links;
+    private final LinkManager links;
     private boolean running;
     private boolean settling;
     private long settledMillis;
 
-    private Replica(Settings settings, Host host, Storage storage) {
-        context = new Context(settings, host, storage, this::settleSoon);
-        Memo memo = Memo.load(storage.disk());
-        Leases leases = new Leases(context, memo == null ? List.of() : memo.leases());
-        Confirmations confirmations = new Confirmations(context, memo == null ? ClockMap.EMPTY : memo.confirmed());
-        Applier applier = new Applier(context);
-        Committer committer = new Committer(context, applier, confirmations);
-        shown = new Shown(context, confirmations);
-        Installation installation = new Installation(context, counters, committer, applier, confirmations, shown);
-        KnownDepots depots = new KnownDepots(context, memo == null ? List.of() : memo.depots());
+    private Replica(ReplicaSettings settings, Host host, Storage storage) {
+        env = new Environment(settings, host, storage, this::settleSoon);
+        ReplicaMetadata metadata = ReplicaMetadata.load(storage.disk());
+        LogLeases leases = new LogLeases(env, metadata == null ? List.of() : metadata.leases());
+        Confirmations confirmations = new Confirmations(env, metadata == null ? ClockMap.EMPTY : metadata.confirmed());
+        Applier applier = new Applier(env);
+        GroupCommitter committer = new GroupCommitter(env, applier, confirmations);
+        visible = new VisibleMap(env, confirmations);
+        SnapshotInstallation installation =
+                new SnapshotInstallation(env, counters, committer, applier, confirmations, visible);
+        KnownDepots depots = new KnownDepots(env, metadata == null ? List.of() : metadata.depots());
         source = new Source(
-                context, counters, leases, confirmations, new Upkeep(context, leases, confirmations), depots);
-        sink = new Sink(context, counters, committer, applier, confirmations, new Turn(), installation);
-        fleet = new Fleet(context, memo);
-        salvager = new Salvager(context, committer, applier, confirmations);
-        standing = new Standing(context, fleet, salvager, memo == null || memo.restoring());
-        memoKeeper = new MemoKeeper(context, memo, this::memo);
-        readable = new Held(storage.lineage(), shown::map);
-        Held logged = new Held(storage.lineage(), context::newest);
-        reclaimer = new Reclaimer(context);
-        scrubber = new Scrubber(context, source.upkeep());
-        links = new Links(
-                new Parts(context, host.random().nextLong(), fleet, source, sink, logged, readable),
-                standing,
-                memoKeeper,
+                env, counters, leases, confirmations, new LogMaintenance(env, leases, confirmations), depots);
+        sink = new Sink(env, counters, committer, applier, confirmations, new CatchUpPermit(), installation);
+        fleet = new FleetMembership(env, metadata);
+        salvager = new Salvager(env, committer, applier, confirmations);
+        stateTracker = new ReplicaStateTracker(env, fleet, salvager, metadata == null || metadata.restoring());
+        metadataSaver = new MetadataSaver(env, metadata, this::metadata);
+        readable = new TrackedMap(storage.lineage(), visible::map);
+        TrackedMap logged = new TrackedMap(storage.lineage(), env::newest);
+        reclaimer = new Reclaimer(env);
+        scrubber = new Scrubber(env, source.logMaintenance());
+        links = new LinkManager(
+                new Parts(env, host.random().nextLong(), fleet, source, sink, logged, readable),
+                stateTracker,
+                metadataSaver,
                 scrubber,
                 reclaimer);
-        settledMillis = context.nowMillis();
+        settledMillis = env.nowMillis();
     }
 
     /** Blocks while it replays the log into the store, so that the first reader sees every saved write. */
-    public static Replica open(Settings settings, Host host, Storage storage) {
-        Replay.run(storage, host.loop().wallMillis());
+    public static Replica open(ReplicaSettings settings, Host host, Storage storage) {
+        StoreRecovery.run(storage, host.loop().wallMillis());
         return new Replica(settings, host, storage);
     }
 
@@ -133,7 +140,7 @@ public final class Replica {
     }
 
     public Runnable whenCurrent(Runnable then) {
-        return waiters.await(() -> state() == State.CURRENT, then);
+        return waiters.await(() -> state() == ReplicaState.CURRENT, then);
     }
 
     /** For a write of this replica's. */
@@ -159,55 +166,55 @@ public final class Replica {
     }
 
     /** From any thread. */
-    public State state() {
-        return standing.state();
+    public ReplicaState state() {
+        return stateTracker.state();
     }
 
     /** The writes that are both readable and logged. From any thread. */
     public ClockMap readable() {
-        return shown.map();
+        return visible.map();
     }
 
     public ClockMaps maps() {
         return sink.installation().maps();
     }
 
-    public Status status() {
-        Extent extent = context.log().extent();
-        long wallMillis = context.loop().wallMillis();
+    public ReplicaStatus status() {
+        LogExtent extent = env.log().extent();
+        long wallMillis = env.loop().wallMillis();
         long ageSeconds = extent.start() == extent.end()
                 ? 0
-                : Math.max(0, context.steadyWallMillis() - extent.oldestArrivalMillis()) / 1000;
-        return new Status(
-                context.name(),
-                context.settings().role(),
+                : Math.max(0, env.steadyWallMillis() - extent.oldestArrivalMillis()) / 1000;
+        return new ReplicaStatus(
+                env.name(),
+                env.settings().role(),
                 state(),
-                standing.currentAsOfMillis(),
+                stateTracker.currentAsOfMillis(),
                 links.isDepotCutOff(),
                 links.source(),
                 maps().newest().size(),
                 source.confirmations().unsentWrites(),
                 Math.max(0, Stamps.millis(counters.highestStampReceived) - wallMillis),
                 sink.committer().isDiskFull(),
-                context.settings().linkVersion(),
-                context.settings().minPeerVersion(),
+                env.settings().linkVersion(),
+                env.settings().minPeerVersion(),
                 sink.installation().received(),
                 counters.sent(),
-                new Status.LogSize(
+                new ReplicaStatus.LogSize(
                         extent.end() - extent.start(),
                         extent.sizeBytes(),
                         ageSeconds,
                         source.leases().all().size()),
                 reclaimer.describe(),
                 scrubber.describe(),
-                context.isDepot() ? source.scheduler().describe() : null,
+                env.isDepot() ? source.scheduler().describe() : null,
                 links.describe(),
                 links.describeAbsent());
     }
 
-    private Memo memo() {
-        return new Memo(
-                standing.needsRestoring(),
+    private ReplicaMetadata metadata() {
+        return new ReplicaMetadata(
+                stateTracker.needsRestoring(),
                 fleet.membership(),
                 fleet.contacts(),
                 source.confirmations().confirmed(),
@@ -217,25 +224,25 @@ public final class Replica {
 
     private void tick() {
         if (running) {
-            context.loop().schedule(TICK_MILLIS, this::tick);
+            env.loop().schedule(TICK_MILLIS, this::tick);
             links.tick();
             sink.committer().lookForRoom();
-            source.upkeep().tick(sink.committer().isDiskFull());
+            source.logMaintenance().tick(sink.committer().isDiskFull());
             source.snapshots().tick(sink.committer().isDiskFull());
-            sink.installation().tick(sink.turn());
-            salvager.tick(!standing.awaitsDepot());
+            sink.installation().tick(sink.permit());
+            salvager.tick(!stateTracker.awaitsDepot());
             reclaimer.tick(
-                    sink.installation().hasNothingStaged() && !sink.turn().isTaken());
+                    sink.installation().hasNothingStaged() && !sink.permit().isTaken());
             scrubber.tick(state(), links);
             settle();
-            memoKeeper.saveIfDue();
+            metadataSaver.saveIfDue();
         }
     }
 
     private void settleSoon() {
         if (!settling) {
             settling = true;
-            context.loop().schedule(Math.max(0, settledMillis + SETTLE_MILLIS - context.nowMillis()), () -> {
+            env.loop().schedule(Math.max(0, settledMillis + SETTLE_MILLIS - env.nowMillis()), () -> {
                 settling = false;
                 settle();
             });
@@ -244,14 +251,14 @@ public final class Replica {
 
     private void settle() {
         if (running) {
-            settledMillis = context.nowMillis();
+            settledMillis = env.nowMillis();
             sink.applier().applyNext();
             sink.committer().commitNext();
             sink.installation().advance(links);
             links.settle();
             scrubber.advance(state(), links);
-            if (standing.needsRestoring() != memoKeeper.stillSaysRestoring()) {
-                memoKeeper.saveIfDue();
+            if (stateTracker.needsRestoring() != metadataSaver.stillSaysRestoring()) {
+                metadataSaver.saveIfDue();
             }
             waiters.wake();
         }

@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import tideline.base.disk.FileDisk;
 import tideline.client.Tideline;
-import tideline.log.FileDisk;
 import tideline.server.backup.BackupReader;
 
 @Command(name = "backup", description = "Saves a running replica as of one instant. Needs an admin token, if any.")
@@ -22,7 +22,7 @@ public final class BackupCommand extends DataCommand {
     private record Result(String replica, String state, String file, long bytes) {}
 
     @Override
-    Exit run(Tideline replica) throws IOException {
+    ExitCode run(Tideline replica) throws IOException {
         String state = replica.status().path("state").asText();
         Path partial = Path.of(file + ".partial");
         try {
@@ -32,8 +32,8 @@ public final class BackupCommand extends DataCommand {
             long bytes = Files.size(file);
             print(
                     new Result(name, state, file.toString(), bytes),
-                    "saved %s, which is %s, to %s (%s)".formatted(name, state, file, Text.bytes(bytes)));
-            return Exit.DONE;
+                    "saved %s, which is %s, to %s (%s)".formatted(name, state, file, HumanText.bytes(bytes)));
+            return ExitCode.DONE;
         } finally {
             Files.deleteIfExists(partial);
         }
@@ -43,7 +43,7 @@ public final class BackupCommand extends DataCommand {
     private static String download(Tideline replica, Path to) throws IOException {
         try (var copy = new FileOutputStream(to.toFile());
                 InputStream body = replica.backup();
-                var progress = Progress.ofBytes("saving", Progress.UNKNOWN)) {
+                var progress = ProgressMeter.ofBytes("saving", ProgressMeter.UNKNOWN)) {
             var backup = new BackupReader(body, bytes -> {
                 copy.write(bytes);
                 progress.advance(bytes.length);

@@ -10,10 +10,11 @@ import tideline.client.Tideline;
         footer = "%nSettle one with: tideline patch COLLECTION ID '{\"field\":value}' --resolves TAG")
 public final class ConflictsCommand extends ReadCommand {
     @Override
-    Exit read(Tideline replica) throws IOException {
+    ExitCode read(Tideline replica) throws IOException {
         printAll(
-                replica.conflicts().filter(record -> !Text.conflicts(record).isEmpty()),
-                record -> record.collection() + "/" + record.id() + "  " + record.body() + Text.conflicts(record));
-        return Exit.DONE;
+                replica.conflicts()
+                        .filter(record -> !HumanText.conflicts(record).isEmpty()),
+                record -> record.collection() + "/" + record.id() + "  " + record.body() + HumanText.conflicts(record));
+        return ExitCode.DONE;
     }
 }

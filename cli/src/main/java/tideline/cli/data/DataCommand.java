@@ -44,38 +44,38 @@ abstract class DataCommand implements Callable<Integer> {
     // Not System.out, which hides a full disk or a closed pipe and would let a cut export exit with 0.
     final Writer out = new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
 
-    abstract Exit run(Tideline replica) throws IOException, InterruptedException;
+    abstract ExitCode run(Tideline replica) throws IOException, InterruptedException;
 
     @Override
     public final Integer call() throws InterruptedException {
         return attempt().code;
     }
 
-    private Exit attempt() throws InterruptedException {
+    private ExitCode attempt() throws InterruptedException {
         try (Tideline client = Tideline.connect(replica.endpoint());
                 Closeable _ = out::flush) {
             return run(client);
         } catch (Refused e) {
-            return fail(Exit.ofRefusal(e.status()), e.getMessage());
+            return fail(ExitCode.ofRefusal(e.status()), e.getMessage());
         } catch (NoAnswer e) {
-            return fail(Exit.NO_ANSWER, e.getMessage());
+            return fail(ExitCode.NO_ANSWER, e.getMessage());
         } catch (IllegalArgumentException e) {
-            return fail(Exit.BAD_USAGE, e.getMessage());
+            return fail(ExitCode.BAD_USAGE, e.getMessage());
         } catch (NoSuchFileException e) {
-            return fail(Exit.BAD_USAGE, "no such file or folder: " + e.getFile());
+            return fail(ExitCode.BAD_USAGE, "no such file or folder: " + e.getFile());
         } catch (IOException e) {
-            return fail(Exit.FAILED, e instanceof FileSystemException ? e : e.getMessage());
+            return fail(ExitCode.FAILED, e instanceof FileSystemException ? e : e.getMessage());
         }
     }
 
     /** Prints one result, as JSON or for a person. */
     final void print(Object value, String forPeople) throws IOException {
-        out.write(json ? Json.of(value).toString() : Text.harmless(forPeople));
+        out.write(json ? Json.of(value).toString() : HumanText.harmless(forPeople));
         out.write('\n');
     }
 
-    static Exit fail(Exit exit, @Nullable Object reason) {
-        System.err.println("tideline: " + Text.harmless(String.valueOf(reason)));
+    static ExitCode fail(ExitCode exit, @Nullable Object reason) {
+        System.err.println("tideline: " + HumanText.harmless(String.valueOf(reason)));
         return exit;
     }
 }

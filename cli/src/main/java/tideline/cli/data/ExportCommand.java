@@ -22,10 +22,10 @@ public final class ExportCommand extends ReadCommand {
     private @Nullable Path file;
 
     @Override
-    Exit read(Tideline replica) throws IOException {
+    ExitCode read(Tideline replica) throws IOException {
         if (file == null) {
             copy(replica, out);
-            return Exit.DONE;
+            return ExitCode.DONE;
         }
         Path partial = Path.of(file + ".partial");
         try {
@@ -34,8 +34,8 @@ public final class ExportCommand extends ReadCommand {
                 records = copy(replica, lines);
             }
             Files.move(partial, file, ATOMIC_MOVE);
-            print(Map.of("records", records), "exported " + Text.count(records) + " records to " + file);
-            return Exit.DONE;
+            print(Map.of("records", records), "exported " + HumanText.count(records) + " records to " + file);
+            return ExitCode.DONE;
         } finally {
             Files.deleteIfExists(partial);
         }
@@ -44,7 +44,7 @@ public final class ExportCommand extends ReadCommand {
     private static long copy(Tideline replica, Writer lines) throws IOException {
         long copied = 0;
         try (var records = replica.export();
-                var progress = Progress.ofRecords("exporting", Progress.UNKNOWN)) {
+                var progress = ProgressMeter.ofRecords("exporting", ProgressMeter.UNKNOWN)) {
             for (var each = records.iterator(); each.hasNext(); copied++) {
                 lines.write(Json.of(each.next()) + "\n");
                 progress.advance(1);

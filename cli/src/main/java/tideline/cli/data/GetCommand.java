@@ -18,16 +18,18 @@ public final class GetCommand extends ReadCommand {
     private String id = "";
 
     @Override
-    Exit read(Tideline replica) throws IOException {
+    ExitCode read(Tideline replica) throws IOException {
         Optional<Stored<Json>> found = replica.records(collection, Json.class).get(id);
         if (found.isEmpty()) {
-            return fail(Exit.NOT_FOUND, "this replica has no record " + collection + "/" + id);
+            return fail(ExitCode.NOT_FOUND, "this replica has no record " + collection + "/" + id);
         }
         Stored<Json> record = found.get();
         String etag = record.etag() == null ? "" : "\n  etag: " + record.etag();
         String written =
                 record.writtenAtMillis() instanceof Long millis ? "\n  written: " + Instant.ofEpochMilli(millis) : "";
-        print(record, record.body().indented() + "\n  tag: " + record.tag() + written + etag + Text.conflicts(record));
-        return Exit.DONE;
+        print(
+                record,
+                record.body().indented() + "\n  tag: " + record.tag() + written + etag + HumanText.conflicts(record));
+        return ExitCode.DONE;
     }
 }

@@ -63,10 +63,11 @@ public final class ImportCommand extends DataCommand {
     private long withConflicts;
 
     @Override
-    Exit run(Tideline replica) throws IOException {
+    ExitCode run(Tideline replica) throws IOException {
         linesSaved = skip;
         try (var lines = open();
-                var progress = Progress.ofBytes("importing", file == null ? Progress.UNKNOWN : Files.size(file))) {
+                var progress =
+                        ProgressMeter.ofBytes("importing", file == null ? ProgressMeter.UNKNOWN : Files.size(file))) {
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 if (++linesRead > skip && !line.isBlank()) {
                     add(line, replica);
@@ -81,8 +82,8 @@ public final class ImportCommand extends DataCommand {
         if (withConflicts > 0) {
             System.err.printf("tideline: %d records had conflicts; only their bodies were imported%n", withConflicts);
         }
-        print(Map.of("writes", writes), "imported " + Text.count(writes) + " writes");
-        return Exit.DONE;
+        print(Map.of("writes", writes), "imported " + HumanText.count(writes) + " writes");
+        return ExitCode.DONE;
     }
 
     private BufferedReader open() throws IOException {

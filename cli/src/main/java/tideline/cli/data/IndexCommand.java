@@ -22,9 +22,9 @@ public final class IndexCommand {
         @Parameters(index = "1", paramLabel = "NAME")
         String name = "";
 
-        final Exit saved(Tag tag) throws IOException {
+        final ExitCode saved(Tag tag) throws IOException {
             print(Map.of("tag", tag), tag.text());
-            return Exit.DONE;
+            return ExitCode.DONE;
         }
     }
 
@@ -38,7 +38,7 @@ public final class IndexCommand {
         private List<String> fields = List.of();
 
         @Override
-        Exit run(Tideline replica) throws IOException {
+        ExitCode run(Tideline replica) throws IOException {
             return saved(replica.records(collection, Json.class).putIndex(name, fields));
         }
     }
@@ -46,7 +46,7 @@ public final class IndexCommand {
     @Command(name = "delete", description = "Drops an index from every replica.")
     static final class Delete extends Change {
         @Override
-        Exit run(Tideline replica) throws IOException {
+        ExitCode run(Tideline replica) throws IOException {
             return saved(replica.records(collection, Json.class).deleteIndex(name));
         }
     }
@@ -54,13 +54,13 @@ public final class IndexCommand {
     @Command(name = "list", description = "Lists the indexes, and how far this replica has built each.")
     static final class ListAll extends ReadCommand {
         @Override
-        Exit read(Tideline replica) throws IOException {
+        ExitCode read(Tideline replica) throws IOException {
             for (Index index : replica.indexes()) {
                 String progress = "%s, %,d records read, %,d writes behind"
                         .formatted(index.state(), index.recordsRead(), index.behindWrites());
                 print(index, index.collection() + "/" + index.name() + "  " + index.fields() + "  " + progress);
             }
-            return Exit.DONE;
+            return ExitCode.DONE;
         }
     }
 }

@@ -39,15 +39,16 @@ public final class QueryCommand extends ReadCommand {
     private boolean count;
 
     @Override
-    Exit read(Tideline replica) throws IOException {
+    ExitCode read(Tideline replica) throws IOException {
         Records<Json> records = replica.records(collection, Json.class);
         if (count) {
             long matches = records.count(query());
             print(Map.of("count", matches), Long.toString(matches));
         } else {
-            printAll(records.query(query()), record -> record.id() + "  " + record.body() + Text.conflicts(record));
+            printAll(
+                    records.query(query()), record -> record.id() + "  " + record.body() + HumanText.conflicts(record));
         }
-        return Exit.DONE;
+        return ExitCode.DONE;
     }
 
     private Query query() {

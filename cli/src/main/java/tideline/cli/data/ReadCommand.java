@@ -22,10 +22,10 @@ abstract class ReadCommand extends DataCommand {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
     private Duration timeout = Duration.ofSeconds(10);
 
-    abstract Exit read(Tideline replica) throws IOException;
+    abstract ExitCode read(Tideline replica) throws IOException;
 
     @Override
-    final Exit run(Tideline replica) throws IOException {
+    final ExitCode run(Tideline replica) throws IOException {
         return read(
                 switch (waitFor) {
                     case null -> replica;

@@ -24,9 +24,9 @@ public final class ScanCommand extends ReadCommand {
     private long limit = Long.MAX_VALUE;
 
     @Override
-    Exit read(Tideline replica) throws IOException {
+    ExitCode read(Tideline replica) throws IOException {
         var records = replica.records(collection, Json.class).scan(new Range(prefix, after, limit));
-        printAll(records, record -> record.id() + "  " + record.body() + Text.conflicts(record));
-        return Exit.DONE;
+        printAll(records, record -> record.id() + "  " + record.body() + HumanText.conflicts(record));
+        return ExitCode.DONE;
     }
 }

@@ -28,19 +28,19 @@ public final class StatusCommand extends DataCommand {
     private final StatusReport report = new StatusReport();
 
     @Override
-    Exit run(Tideline replica) throws IOException, InterruptedException {
+    ExitCode run(Tideline replica) throws IOException, InterruptedException {
         if (!watch && untilSynced == null) {
             show(replica.status());
-            return Exit.DONE;
+            return ExitCode.DONE;
         }
         long startedNanos = System.nanoTime();
         while (true) {
             boolean last = untilSynced != null && System.nanoTime() - startedNanos >= untilSynced.toNanos();
             if (look(replica, last)) {
-                return Exit.DONE;
+                return ExitCode.DONE;
             }
             if (last) {
-                return fail(Exit.NOT_YET, "the replica is not synced yet");
+                return fail(ExitCode.NOT_YET, "the replica is not synced yet");
             }
             Thread.sleep(PERIOD);
         }
@@ -73,7 +73,7 @@ public final class StatusCommand extends DataCommand {
     }
 
     private void frame(Object value, String forPeople) throws IOException {
-        if (watch && !json && Progress.isTerminal(Path.of("/dev/stdout"))) {
+        if (watch && !json && ProgressMeter.isTerminal(Path.of("/dev/stdout"))) {
             out.write(CLEAR_SCREEN);
         }
         print(value, forPeople);

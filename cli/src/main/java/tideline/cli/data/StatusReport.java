@@ -42,7 +42,7 @@ final class StatusReport {
                                 .formatted(
                                         number(link, "queue_place"),
                                         text(link, "peer"),
-                                        Text.duration(number(link, "starts_in_seconds"))))));
+                                        HumanText.duration(number(link, "starts_in_seconds"))))));
         long toSend = Math.max(number(status, "unsent_writes"), largest(links, "peer_missing_writes"));
         lines.add(backlog("to send", toSend, largest(links, "peer_eta_seconds")));
         lines.add(line("not yet safe", writes(number(status, "unsent_writes")) + " of its own that no peer has"));
@@ -52,7 +52,7 @@ final class StatusReport {
         lines.add(line("sent", traffic(status.path("sent"))));
         lines.add(line("log", log(status.path("log"))));
         if (number(status, "revoked_certificates") > 0) {
-            lines.add(line("certificates", Text.count(number(status, "revoked_certificates")) + " revoked"));
+            lines.add(line("certificates", HumanText.count(number(status, "revoked_certificates")) + " revoked"));
         }
         lines.addAll(peers(
                 links.stream().sorted(comparingLong(link -> -number(link, "peer_missing_writes"))),
@@ -89,7 +89,8 @@ final class StatusReport {
         }
         long aheadMillis = number(status, "stamps_ahead_millis");
         if (aheadMillis > CLOCK_TOLERANCE_MILLIS) {
-            warnings.add(line("WARNING", "some replica's clock is " + Text.duration(aheadMillis / 1000) + " ahead"));
+            warnings.add(
+                    line("WARNING", "some replica's clock is " + HumanText.duration(aheadMillis / 1000) + " ahead"));
         }
         return warnings;
     }
@@ -97,8 +98,8 @@ final class StatusReport {
     private String backlog(String direction, long writes, long etaSeconds) {
         long peak = writes == 0 ? 0 : Math.max(writes, peaks.getOrDefault(direction, 0L));
         peaks.put(direction, peak);
-        String bar = peak > writes ? "  " + Text.bar(1 - (double) writes / peak) : "";
-        String timeLeft = etaSeconds > 0 ? ", about " + Text.duration(etaSeconds) + " left" : "";
+        String bar = peak > writes ? "  " + HumanText.bar(1 - (double) writes / peak) : "";
+        String timeLeft = etaSeconds > 0 ? ", about " + HumanText.duration(etaSeconds) + " left" : "";
         return line(direction, writes == 0 ? "none" : writes(writes) + timeLeft + bar);
     }
 
@@ -106,14 +107,14 @@ final class StatusReport {
         return "%s in %s; deltas %d, snapshots %d"
                 .formatted(
                         writes(number(totals, "writes")),
-                        Text.bytes(number(totals, "bytes")),
+                        HumanText.bytes(number(totals, "bytes")),
                         number(totals, "deltas"),
                         number(totals, "snapshots"));
     }
 
     private static String log(JsonNode log) {
-        return writes(number(log, "writes")) + " in " + Text.bytes(number(log, "bytes")) + ", reaching back "
-                + Text.duration(number(log, "oldest_age_seconds"));
+        return writes(number(log, "writes")) + " in " + HumanText.bytes(number(log, "bytes")) + ", reaching back "
+                + HumanText.duration(number(log, "oldest_age_seconds"));
     }
 
     private static List<String> peers(Stream<JsonNode> peers, Function<JsonNode, String> describe) {
@@ -122,7 +123,7 @@ final class StatusReport {
         if (lines.size() <= MOST_PEERS) {
             return lines;
         }
-        String rest = line("", "and " + Text.count(lines.size() - MOST_PEERS) + " more; --json lists them all");
+        String rest = line("", "and " + HumanText.count(lines.size() - MOST_PEERS) + " more; --json lists them all");
         return Stream.concat(lines.stream().limit(MOST_PEERS), Stream.of(rest)).toList();
     }
 
@@ -141,8 +142,10 @@ final class StatusReport {
 
     private static String absence(JsonNode peer) {
         long secondsLeft = number(peer, "seconds_until_snapshot");
-        return "silent for " + Text.duration(number(peer, "silent_seconds"))
-                + (secondsLeft > 0 ? "; falls off the log in " + Text.duration(secondsLeft) : "; needs a snapshot");
+        return "silent for " + HumanText.duration(number(peer, "silent_seconds"))
+                + (secondsLeft > 0
+                        ? "; falls off the log in " + HumanText.duration(secondsLeft)
+                        : "; needs a snapshot");
     }
 
     private static String line(String label, String value) {
@@ -150,7 +153,7 @@ final class StatusReport {
     }
 
     private static String writes(long count) {
-        return Text.count(count) + (count == 1 ? " write" : " writes");
+        return HumanText.count(count) + (count == 1 ? " write" : " writes");
     }
 
     private static long largest(List<JsonNode> links, String field) {

@@ -52,15 +52,15 @@ public abstract sealed class WriteCommand extends DataCommand {
     abstract Edit edit() throws IOException;
 
     @Override
-    final Exit run(Tideline replica) throws IOException {
+    final ExitCode run(Tideline replica) throws IOException {
         var batch = List.of(withCondition(edit())
                 .merging(merge)
                 .resolving(resolves.stream().map(Tag::new).toList()));
         Saved saved = waitFor == WaitFor.PEER ? replica.writeThrough(batch, timeout) : replica.write(batch);
         print(Map.of("tag", saved.last()), saved.last().text());
         return waitFor == WaitFor.PEER && !saved.onPeer()
-                ? fail(Exit.NOT_YET, "saved here, but no peer has it yet; it is sent as soon as one can be reached")
-                : Exit.DONE;
+                ? fail(ExitCode.NOT_YET, "saved here, but no peer has it yet; it is sent as soon as one can be reached")
+                : ExitCode.DONE;
     }
 
     private Edit withCondition(Edit edit) {

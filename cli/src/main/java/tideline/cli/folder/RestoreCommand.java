@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tideline.cli.data.Progress;
+import tideline.cli.data.ProgressMeter;
 import tideline.client.Json;
-import tideline.server.Names;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
+import tideline.server.text.PlainNames;
 
 @Command(
         name = "restore",
@@ -40,9 +40,9 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException, StartupException {
         Result result;
         try (InputStream in = Files.newInputStream(file);
-                var progress = Progress.ofBytes("restoring", Files.size(file))) {
+                var progress = ProgressMeter.ofBytes("restoring", Files.size(file))) {
             var backup = new BackupReader(in, bytes -> progress.advance(bytes.length));
-            String replica = name == null ? backup.header().replica() : Names.require("replica", name);
+            String replica = name == null ? backup.header().replica() : PlainNames.require("replica", name);
             Restore.run(backup, data, replica);
             result = new Result(
                     replica,

@@ -11,12 +11,12 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tideline.cli.data.Progress;
+import tideline.base.disk.FileTrees;
+import tideline.cli.data.ProgressMeter;
 import tideline.client.Json;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
-import tideline.server.disk.Trees;
 import tideline.server.offline.Verification;
 
 @Command(
@@ -53,8 +53,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private List<String> verifyFolder() throws IOException, StartupException {
         try (DataFolder folder = DataFolder.open(path, DataFolder.ownerOf(path));
-                var log = Progress.ofBytes("checking the log", Trees.sizeBytes(folder.log()));
-                var store = Progress.ofRecords("checking the store", Progress.UNKNOWN)) {
+                var log = ProgressMeter.ofBytes("checking the log", FileTrees.sizeBytes(folder.log()));
+                var store = ProgressMeter.ofRecords("checking the store", ProgressMeter.UNKNOWN)) {
             Verification found = Verification.of(folder, log::advance, store::advance);
             counts.put("logged_writes", found.loggedWrites());
             counts.put("flushed_records", found.storedRecords());
@@ -64,7 +64,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private List<String> verifyBackup() throws IOException {
         try (InputStream in = Files.newInputStream(path);
-                var progress = Progress.ofBytes("checking", Files.size(path))) {
+                var progress = ProgressMeter.ofBytes("checking", Files.size(path))) {
             counts.put("bytes", Files.size(path));
             new BackupReader(in, bytes -> progress.advance(bytes.length)).readToEnd();
             return List.of();

@@ -11,8 +11,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tideline.server.Names;
-import tideline.server.certs.Authority;
+import tideline.server.certs.CertificateAuthority;
+import tideline.server.text.PlainNames;
 
 /** {@code tideline certs}. */
 @Command(name = "certs", description = "Makes a fleet's authority, and issues and revokes certificates.")
@@ -28,7 +28,7 @@ public final class CertsCommand {
             @Option(names = "--fleet", paramLabel = "NAME", defaultValue = "fleet", description = "What to call it.")
                     String fleet)
             throws IOException, GeneralSecurityException {
-        Authority.create(folder.dir, fleet);
+        CertificateAuthority.create(folder.dir, fleet);
         System.out.println(
                 "Made an authority in " + folder.dir + ". Next: tideline certs issue --dir " + folder.dir + " NAME...");
     }
@@ -46,8 +46,8 @@ public final class CertsCommand {
         if (days < 1) {
             throw new IllegalArgumentException("--days must be at least 1");
         }
-        names.forEach(name -> Names.require("replica", name));
-        Authority authority = Authority.open(folder.dir);
+        names.forEach(name -> PlainNames.require("replica", name));
+        CertificateAuthority authority = CertificateAuthority.open(folder.dir);
         for (String name : names) {
             Path issued = authority.issue(name, Objects.requireNonNullElse(hosts, List.of()), Duration.ofDays(days));
             System.out.println(issued);
@@ -59,7 +59,7 @@ public final class CertsCommand {
             @Mixin Folder folder,
             @Parameters(paramLabel = "NAME", arity = "1..*", description = "The replicas.") List<String> names)
             throws IOException, GeneralSecurityException {
-        Authority.open(folder.dir).revoke(names);
+        CertificateAuthority.open(folder.dir).revoke(names);
         System.out.println("Revoked. Copy " + folder.dir.resolve("revoked.pem")
                 + " into one depot's --tls folder, and the links carry it to the rest. Nothing needs a restart.");
         System.out.println(

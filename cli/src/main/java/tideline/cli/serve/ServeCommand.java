@@ -16,17 +16,17 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tideline.server.Config;
-import tideline.server.Names;
 import tideline.server.Server;
 import tideline.server.StartupException;
 import tideline.server.Supervisor;
-import tideline.server.Units;
 import tideline.server.net.Address;
-import tideline.sync.CatchUpMode;
-import tideline.sync.Role;
-import tideline.sync.Settings;
-import tideline.sync.Tuning;
-import tideline.sync.wire.Versions;
+import tideline.server.text.PlainNames;
+import tideline.server.text.Units;
+import tideline.sync.model.CatchUpMode;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
 
 /** {@code tideline serve}. */
 @Command(
@@ -81,7 +81,7 @@ public final class ServeCommand implements Callable<Integer> {
             names = "--min-peer-version",
             paramLabel = "N",
             description = "Takes writes from peers of an older link version, but sends them none.")
-    int minPeerVersion = Versions.OLDEST;
+    int minPeerVersion = ProtocolVersions.OLDEST;
 
     @Option(names = "--log-retention", paramLabel = "TIME", description = "At least 10s (default: 6h).")
     String logRetention = "6h";
@@ -111,7 +111,7 @@ public final class ServeCommand implements Callable<Integer> {
             names = "--reclaim-after",
             paramLabel = "TIME",
             description =
-                    "How long removals are kept; at least 10s (default: 24h, but for ever in a folder from a release that had no such flag).")
+                    "How long tombstones are kept; at least 10s (default: 24h, but for ever in a folder from a release that had no such flag).")
     @Nullable
     String reclaimAfter;
 
@@ -174,15 +174,15 @@ public final class ServeCommand implements Callable<Integer> {
         return 1;
     }
 
-    Config config() {
+    public Config config() {
         Duration retention = period("--log-retention", logRetention);
         long maxBytes = parse("--log-max-size", logMaxSize, Units::bytes);
         if (maxBytes == 0) {
             throw new ParameterException(command.commandLine(), "--log-max-size must be more than 0");
         }
-        if (minPeerVersion > Versions.NEWEST) {
+        if (minPeerVersion > ProtocolVersions.NEWEST) {
             throw new ParameterException(
-                    command.commandLine(), "--min-peer-version must be at most " + Versions.NEWEST);
+                    command.commandLine(), "--min-peer-version must be at most " + ProtocolVersions.NEWEST);
         }
         String listenOn = listen == null && role == Role.DEPOT ? "127.0.0.1:7500" : listen;
         Address address = listenOn == null ? null : parse("--listen", listenOn, Address::parse);
@@ -196,9 +196,9 @@ public final class ServeCommand implements Callable<Integer> {
                 new Config.Security(tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated));
     }
 
-    private Settings settings(@Nullable Address address) {
-        return new Settings(
-                        parse("--name", name, text -> Names.require("replica", text)),
+    private ReplicaSettings settings(@Nullable Address address) {
+        return new ReplicaSettings(
+                        parse("--name", name, text -> PlainNames.require("replica", text)),
                         role,
                         address == null ? null : address.toString(),
                         peers.stream()
@@ -206,14 +206,14 @@ public final class ServeCommand implements Callable<Integer> {
                                         parse("--peer", peer, Address::parse).toString())
                                 .distinct()
                                 .toList(),
-                        fleet == null ? null : parse("--fleet", fleet, text -> Names.require("fleet", text)))
+                        fleet == null ? null : parse("--fleet", fleet, text -> PlainNames.require("fleet", text)))
                 .withNeighbours(neighbours())
                 .withMinPeerVersion(minPeerVersion)
                 .withReclaimAfter(
                         reclaimAfter == null
-                                ? Settings.NEVER
+                                ? ReplicaSettings.NEVER
                                 : period("--reclaim-after", reclaimAfter).toMillis())
-                .withTuning(Tuning.DEFAULT
+                .withTuning(SyncTuning.DEFAULT
                         .withScrubRate(parse("--scrub-rate", scrubRate, Units::bytes))
                         .withUplink(uplink == null ? 0 : parse("--uplink", uplink, Units::bytesPerSecond)));
     }
@@ -222,13 +222,13 @@ public final class ServeCommand implements Callable<Integer> {
         if (!neighbours.isEmpty() && role == Role.DEPOT) {
             throw new ParameterException(command.commandLine(), "--neighbour is for trains; a depot takes --peer");
         }
-        if (neighbours.contains(Settings.AUTO) && tls == null && fleet == null) {
+        if (neighbours.contains(ReplicaSettings.AUTO) && tls == null && fleet == null) {
             throw new ParameterException(
                     command.commandLine(),
                     "--neighbour auto needs --tls or --fleet, to tell this fleet's trains from others");
         }
         return neighbours.stream()
-                .map(text -> text.equals(Settings.AUTO)
+                .map(text -> text.equals(ReplicaSettings.AUTO)
                         ? text
                         : parse("--neighbour", text, Address::parse).toString())
                 .distinct()

@@ -45,7 +45,7 @@ final class BlocksBench extends Benchmark {
         report.put("joined_bytes_per_write", checkedBytesEach(Blocks.join(blocks), writes));
         time("encode", () -> groups.forEach(group -> Blocks.encode(group, lineage)), report);
         time("parse", () -> blocks.forEach(block -> Block.parse(block.bytes())), report);
-        time("decode", () -> blocks.forEach(Block::batch), report);
+        time("decode", () -> blocks.forEach(Block::decoded), report);
         time("join", () -> Blocks.join(blocks), report);
         time("verify", () -> blocks.forEach(Block::verify), report);
     }

@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.lab.fleet.Folders;
 
 /**
  * One depot at the end of a history, and trains that left it at different times. No replica ever runs in these folders:
@@ -79,20 +79,20 @@ final class Departures {
     void releaseTrain(int gapMinutes) throws IOException {
         if (!keepsEarlier) {
             Files.delete(sizeFile(gapMinutes));
-            Folders.delete(trainFolder(gapMinutes));
+            FileTrees.delete(trainFolder(gapMinutes));
         }
     }
 
     private Path prepareDepot() throws IOException, InterruptedException {
         long endMillis = System.currentTimeMillis();
-        Folders.delete(depotFolder());
+        FileTrees.delete(depotFolder());
         replay.depot(depotFolder(), Past.DEPOT, endMillis);
         return Files.writeString(endFile(), Long.toString(endMillis));
     }
 
     private void prepareTrain(int gapMinutes) throws IOException, InterruptedException {
         Path folder = trainFolder(gapMinutes);
-        Folders.delete(folder);
+        FileTrees.delete(folder);
         List<Integer> earlier = IntStream.rangeClosed(gapMinutes + 1, plan.minutes())
                 .filter(gap -> Files.exists(sizeFile(gap)))
                 .boxed()

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tideline.lab.fleet.Folders;
+import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.workload.Ndjson;
-import tideline.server.certs.Authority;
-import tideline.sync.Role;
+import tideline.server.certs.CertificateAuthority;
+import tideline.sync.model.Role;
 
 @Command(
         name = "evening",
@@ -104,7 +104,7 @@ final class EveningCommand implements Callable<Integer> {
         if (!Files.exists(preparedFile(timetable))) {
             String name = timetable.nameOf(index);
             long endMillis = System.currentTimeMillis();
-            Folders.delete(dir.resolve(name));
+            FileTrees.delete(dir.resolve(name));
             if (logDir != null) {
                 PreparedFolder.createWithLogIn(dir.resolve(name), name, logDir.resolve(name));
             }
@@ -139,7 +139,7 @@ final class EveningCommand implements Callable<Integer> {
             throws IOException, GeneralSecurityException {
         String name = timetable.nameOf(index);
         boolean isDepot = links.isEmpty();
-        Path certificate = Authority.open(authority)
+        Path certificate = CertificateAuthority.open(authority)
                 .issue(name, List.of(linkAddress(index).getAddress().getHostAddress()), Duration.ofDays(1));
         List<InetSocketAddress> peers = isDepot
                 ? IntStream.range(0, depots)

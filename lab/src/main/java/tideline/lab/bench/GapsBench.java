@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.lab.fleet.Shape;
-import tideline.server.Units;
+import tideline.server.text.Units;
 
 @Command(
         name = "gaps",

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
-import tideline.server.Units;
+import tideline.server.text.Units;
 
 @Command(
         name = "history",

@@ -9,20 +9,20 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.lab.fleet.Folders;
-import tideline.log.FileDisk;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.record.block.Block;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.store.RocksStore;
-import tideline.store.SnapshotChunk;
-import tideline.store.SnapshotReader;
-import tideline.store.Store;
-import tideline.sync.local.Memo;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.Store;
+import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.wire.Membership;
 
 /** A replica's data folder, written by its own log and store but with no replica running. */
@@ -47,7 +47,8 @@ final class PreparedFolder implements AutoCloseable {
         this.folder = claim(path, name);
         this.lineage = lineage;
         this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
-        new Memo(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of(), List.of()).save(new FileDisk(folder.log()));
+        new ReplicaMetadata(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of(), List.of())
+                .save(new FileDisk(folder.log()));
         this.store = RocksStore.open(folder.store(), lineage);
         this.map = store.applied();
         this.freeWhenSettledBytes = freeBytes();
@@ -67,10 +68,10 @@ final class PreparedFolder implements AutoCloseable {
             if (batchBytes + block.rawBytes() > store.batchLimitBytes()) {
                 startApplying();
             }
-            block.spans().openings().forEach(lineage::add);
+            block.ranges().openings().forEach(lineage::add);
             batch.add(block);
             batchBytes += block.rawBytes();
-            map = map.advance(block.spans());
+            map = map.advance(block.ranges());
         }
     }
 
@@ -93,7 +94,7 @@ final class PreparedFolder implements AutoCloseable {
         log.raise(map);
     }
 
-    /** Lets the store drop the removals of all that was applied. */
+    /** Lets the store drop the tombstones of all that was applied. */
     void reclaim() {
         flush();
         store.reclaim(map);
@@ -134,7 +135,7 @@ final class PreparedFolder implements AutoCloseable {
 
     /** Makes an empty folder whose log is a symbolic link to another, which is emptied. */
     static void createWithLogIn(Path path, String name, Path logFolder) throws IOException {
-        Folders.delete(logFolder);
+        FileTrees.delete(logFolder);
         try (DataFolder empty = claim(path, name)) {
             Files.delete(empty.log());
             Files.createSymbolicLink(

@@ -48,7 +48,7 @@ final class QueueBench extends Benchmark {
                 .json();
         report.put("poll_before_ms", 1e3 * poll(depot.api()));
 
-        Progress.say("waiting for as long as the removals may be kept");
+        Progress.say("waiting for as long as the tombstones may be kept");
         new Stopwatch().sleepUntil(reclaimAfterSeconds + Math.max(60, reclaimAfterSeconds));
         for (ReplicaProcess replica : site.replicas()) {
             Latencies polls = new Latencies();

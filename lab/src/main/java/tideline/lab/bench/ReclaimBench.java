@@ -12,10 +12,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.lab.workload.History;
 import tideline.lab.workload.Preload;
@@ -27,17 +27,17 @@ import tideline.record.block.Blocks;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
 import tideline.record.merge.StoredRecord;
-import tideline.store.RecordCursor;
 import tideline.store.RocksStore;
-import tideline.store.SnapshotChunk;
-import tideline.store.SnapshotReader;
-import tideline.store.View;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.View;
 
 /** Drives two stores directly, with time scaled away, and moves the reclaimed map of one as a depot would. */
 @Command(
         name = "reclaim",
         description = {
-            "Follows the defects for weeks in two stores, of which one reclaims removals after a day.",
+            "Follows the defects for weeks in two stores, of which one reclaims tombstones after a day.",
             "The ids are a sample (try --assets 40000), each written as often as at full size. Every writer restarts daily."
         })
 final class ReclaimBench extends Benchmark {
@@ -168,7 +168,7 @@ final class ReclaimBench extends Benchmark {
 
     private void size(RocksStore store, Path folder, Key hottest, Report report) throws IOException {
         // A sample has as many writers as the whole fleet, so their lineage would swamp it.
-        List<Clock> clocks = new Coverage(lineage, ClockMap.EMPTY).clocksMissing(store.applied());
+        List<Clock> clocks = new CausalContext(lineage, ClockMap.EMPTY).clocksMissing(store.applied());
         long lineageBytes = new ByteWriter().list(clocks, Clock::writeTo).size();
         long snapshotBytes = -lineageBytes;
         try (SnapshotReader snapshot = store.readSnapshot(ClockMap.EMPTY)) {

@@ -10,17 +10,17 @@ import picocli.CommandLine.Command;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.Spans;
 import tideline.clock.Tag;
+import tideline.clock.TickRanges;
 import tideline.lab.workload.Workload;
 import tideline.record.Edit;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.store.RocksStore;
-import tideline.store.SnapshotChunk;
-import tideline.store.SnapshotReader;
-import tideline.store.Store;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.Store;
 
 /** A store's size is taken as that of its full snapshot, which is what is left once compaction has done all it can. */
 @Command(name = "residue", description = "Measures the bytes that a replaced value and a delete leave behind for good.")
@@ -63,7 +63,8 @@ final class ResidueBench extends Benchmark {
             List<Write> writes =
                     store.prepare(edits, clock.writer(), new Tag(clock.id(), 1), System.currentTimeMillis());
             store.applyLocal(
-                    writes, List.of(Spans.of(writes.stream().map(Write::tag).toList(), _ -> clock)));
+                    writes,
+                    List.of(TickRanges.of(writes.stream().map(Write::tag).toList(), _ -> clock)));
         }
         long bytes = 0;
         try (SnapshotReader snapshot = store.readSnapshot(ClockMap.EMPTY)) {

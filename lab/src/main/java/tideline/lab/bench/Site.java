@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
-import tideline.lab.fleet.Folders;
+import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.workload.Workload;
-import tideline.server.certs.Authority;
-import tideline.sync.Role;
+import tideline.server.certs.CertificateAuthority;
+import tideline.sync.model.Role;
 
 /** One run's scratch folder, certificates, replicas and links. Closing it leaves nothing behind. */
 final class Site implements AutoCloseable {
@@ -28,7 +28,7 @@ final class Site implements AutoCloseable {
     private final Workload workload;
     private final SiteOptions options;
     private final @Nullable Path profile;
-    private final Authority authority;
+    private final CertificateAuthority authority;
     private final Expected expected;
     private final List<ReplicaProcess> replicas = new CopyOnWriteArrayList<>();
     private final List<LinkProxy> links = new ArrayList<>();
@@ -44,8 +44,8 @@ final class Site implements AutoCloseable {
                 ? null
                 : Files.createDirectories(options.profile).toAbsolutePath();
         this.authority = options.authority == null
-                ? Authority.create(root.resolve("certs"), "bench")
-                : Authority.open(options.authority);
+                ? CertificateAuthority.create(root.resolve("certs"), "bench")
+                : CertificateAuthority.open(options.authority);
         this.expected = new Expected(workload);
     }
 
@@ -185,10 +185,10 @@ final class Site implements AutoCloseable {
         for (LinkProxy link : links) {
             link.close();
         }
-        Folders.delete(root);
+        FileTrees.delete(root);
         for (Path folder :
                 crowd.values().stream().map(Path::getParent).distinct().toList()) {
-            Folders.delete(folder);
+            FileTrees.delete(folder);
         }
     }
 

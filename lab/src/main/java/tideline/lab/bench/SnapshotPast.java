@@ -2,8 +2,8 @@ package tideline.lab.bench;
 
 import java.time.Duration;
 import tideline.store.RocksStore;
-import tideline.store.prepared.PreparationPolicy;
-import tideline.store.prepared.SnapshotPreparer;
+import tideline.store.snapshot.prepared.PreparationPolicy;
+import tideline.store.snapshot.prepared.SnapshotPreparer;
 
 /**
  * Leaves a depot's prepared snapshots as hours of running would have, as stale as ever. Every page is made again within

@@ -14,22 +14,22 @@ import tideline.clock.ClockMap;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.server.certs.Credentials;
 import tideline.server.net.SocketNetwork;
-import tideline.sync.Role;
-import tideline.sync.State;
 import tideline.sync.host.Connection;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Ack;
-import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
-import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
-import tideline.sync.wire.Message.Ruling;
-import tideline.sync.wire.Message.Stance;
+import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
-import tideline.sync.wire.Versions;
 
 /**
  * A train with no log or store behind it, for when one machine cannot hold enough real ones. It speaks the real
@@ -65,18 +65,22 @@ final class StandIn implements AutoCloseable {
         String address = "127.0.0.1:" + depot.spec().link().getPort();
         loop.execute(() -> connection = network.dial(address, new Listener()));
         send(new Hello(
-                Versions.NEWEST, name, Role.TRAIN, RandomGenerator.getDefault().nextLong(), PreparedFolder.MEMBERSHIP));
+                ProtocolVersions.NEWEST,
+                name,
+                Role.TRAIN,
+                RandomGenerator.getDefault().nextLong(),
+                PreparedFolder.MEMBERSHIP));
         await(Hello.class);
-        send(new Holding(held, false, true, false));
-        await(Holding.class);
-        await(Common.class);
-        send(new Common(ClockMap.EMPTY, ClockMap.EMPTY));
+        send(new MapAnnouncement(held, false, true, false));
+        await(MapAnnouncement.class);
+        await(CommonHeads.class);
+        send(new CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
     }
 
     /** Asks for a verdict. No transfer starts until it is accepted. */
-    Ruling ask(ClockMap held) throws IOException, InterruptedException {
+    VerdictReply ask(ClockMap held) throws IOException, InterruptedException {
         send(new Request(++stream, held, ClockMap.EMPTY, 0, 0));
-        return await(Ruling.class);
+        return await(VerdictReply.class);
     }
 
     /** Takes the depot's stream from here on. Each message is confirmed as it comes, and thrown away. */
@@ -86,8 +90,8 @@ final class StandIn implements AutoCloseable {
 
     /** Due every second, on a link that is to last. */
     void beat(boolean wantsStream) {
-        Stance stance = new Stance(State.CURRENT, false, wantsStream, List.of(), 0, 0);
-        send(new Heartbeat((long) (watch.seconds() * 1000), 0, System.currentTimeMillis(), 0, 0, stance));
+        PeerStatus status = new PeerStatus(ReplicaState.CURRENT, false, wantsStream, List.of(), 0, 0);
+        send(new Heartbeat((long) (watch.seconds() * 1000), 0, System.currentTimeMillis(), 0, 0, status));
     }
 
     void send(Message message) {

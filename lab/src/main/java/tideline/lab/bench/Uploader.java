@@ -10,7 +10,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Request;
-import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
 
 /** A {@link StandIn} that streams writes to a depot. For one thread at a time. */
@@ -27,7 +27,7 @@ final class Uploader implements AutoCloseable {
         peer.link(depot, past.map());
         peer.beat(true);
         this.stream = peer.await(Request.class).stream();
-        peer.send(new Ruling(stream, new Verdict(Verdict.Kind.CURRENT, 0), 0, 0, false));
+        peer.send(new VerdictReply(stream, new Verdict(Verdict.Kind.CURRENT, 0), 0, 0, false));
         peer.await(Ack.class);
     }
 

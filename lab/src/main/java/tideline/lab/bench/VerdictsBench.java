@@ -13,7 +13,7 @@ import tideline.lab.workload.Workload;
 import tideline.record.block.Block;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Cancel;
-import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
 
 @Command(
@@ -81,10 +81,10 @@ final class VerdictsBench extends Benchmark {
         for (int i = 0; i < times; i++) {
             Case next = cases.get(random.nextInt(cases.size()));
             Stopwatch watch = new Stopwatch();
-            Ruling ruling = train.ask(next.held());
+            VerdictReply reply = train.ask(next.held());
             latencies.record(watch.seconds());
-            WrongResult.unless(ruling.verdict().kind() == next.due(), "%s where %s was due", ruling, next.due());
-            train.send(new Cancel(ruling.stream()));
+            WrongResult.unless(reply.verdict().kind() == next.due(), "%s where %s was due", reply, next.due());
+            train.send(new Cancel(reply.stream()));
             Thread.sleep(1);
         }
         return latencies;
@@ -95,17 +95,17 @@ final class VerdictsBench extends Benchmark {
         try (StandIn train = new StandIn(site, "one-behind")) {
             train.link(depot, allButOne);
             long readBefore = Meter.ioCounter(depot.handle(), "rchar");
-            Ruling ruling = train.ask(allButOne);
-            train.send(new Ack(ruling.stream(), 0));
+            VerdictReply reply = train.ask(allButOne);
+            train.send(new Ack(reply.stream(), 0));
             long received = 0;
-            for (long through = -1, messages = 1; through < ruling.logEnd(); messages++) {
+            for (long through = -1, messages = 1; through < reply.logEnd(); messages++) {
                 Writes next = train.await(Writes.class);
                 received += next.blocks().stream()
                         .map(Block::parse)
                         .mapToLong(Block::writeCount)
                         .sum();
                 through = next.through();
-                train.send(new Ack(ruling.stream(), messages));
+                train.send(new Ack(reply.stream(), messages));
             }
             WrongResult.unless(received == 1, "%d writes were sent where one was missing", received);
             report.put("one_old_write_read_mb", (Meter.ioCounter(depot.handle(), "rchar") - readBefore) / 1e6);

@@ -11,8 +11,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.workload.Workload;
-import tideline.server.Units;
-import tideline.sync.Event;
+import tideline.server.text.Units;
+import tideline.sync.model.ReplicaEvent;
 
 @Command(
         name = "weekend",
@@ -57,7 +57,7 @@ final class WeekendBench extends Benchmark {
                 report.append("link_mb", arrival.linkBytes() / 1_000_000);
             }
         }
-        report.put("scans", timesLogged(depot, new Event.ScanBegun("")));
+        report.put("scans", timesLogged(depot, new ReplicaEvent.ScanBegun("")));
         report.put("depot_cpu_seconds", meter.cpuSeconds());
         Agreement.check(site, report);
     }
@@ -82,14 +82,14 @@ final class WeekendBench extends Benchmark {
         Arrival arrival = Arrival.watch(site.expected(), train, Duration.ofMillis(100));
         Progress.say("%s is current after %.1f s", Train.nameOf(train.number()), arrival.seconds());
         WrongResult.unless(
-                timesLogged(train.replica(), new Event.SnapshotJoined()) == 1, "a train had no whole snapshot");
+                timesLogged(train.replica(), new ReplicaEvent.SnapshotJoined()) == 1, "a train had no whole snapshot");
         if (train.number() < trains - TRAINS_COMPARED) {
             site.retire(train);
         }
         return arrival;
     }
 
-    private static long timesLogged(ReplicaProcess replica, Event event) throws IOException {
+    private static long timesLogged(ReplicaProcess replica, ReplicaEvent event) throws IOException {
         return Files.readAllLines(replica.spec().logFile()).stream()
                 .filter(line -> line.contains(event.describe()))
                 .count();

@@ -9,12 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tideline.lab.fleet.Folders;
+import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.fleet.Shape;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** The demo's fleet: two linked depots, and four trains that each reach one of them over a slow radio. The last two are neighbours. */
 final class Railway implements AutoCloseable {
@@ -71,7 +71,7 @@ final class Railway implements AutoCloseable {
             for (LinkProxy radio : radios.values()) {
                 radio.close();
             }
-            Folders.delete(folder);
+            FileTrees.delete(folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tideline.lab.fleet.Folders;
+import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.ReplicaSpec;
 
 /** {@code tideline rig extremes}. */
@@ -60,10 +60,10 @@ public final class ExtremesCommand implements Callable<Integer> {
             passed = passes(trial, seed);
         }
         if (passed) {
-            Folders.delete(folder);
+            FileTrees.delete(folder);
         } else {
-            Folders.delete(folder.resolve("depot"));
-            Folders.delete(folder.resolve("train"));
+            FileTrees.delete(folder.resolve("depot"));
+            FileTrees.delete(folder.resolve("train"));
             System.out.printf(
                     "The logs are in %s. Again: bin/tideline rig extremes --seed %d --heap %d --load %d --clients %d%n",
                     folder, seed, heapMegabytes, loadMegabytes, clients);

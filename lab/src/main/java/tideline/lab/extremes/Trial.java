@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** One seed: a depot and a train go through an outage, a catch-up, a crash and a snapshot, under loads and a crowd. */
 final class Trial implements AutoCloseable {

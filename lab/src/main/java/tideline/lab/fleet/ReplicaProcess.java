@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.FileTrees;
 
 /**
  * One replica as a real {@code bin/tideline serve} process, through any number of deaths and restarts. One thread at a
@@ -92,19 +93,19 @@ public final class ReplicaProcess implements AutoCloseable {
     /** Empties the disk of a replica that is down. */
     public void wipe() throws IOException {
         requireDown();
-        Folders.delete(spec.data());
+        FileTrees.delete(spec.data());
     }
 
     /** Copies the disk of a replica that is down, for a later {@link #restore()}. */
     public void backUp() throws IOException {
         requireDown();
-        Folders.copy(spec.data(), backup());
+        FileTrees.copy(spec.data(), backup());
     }
 
     /** Puts the last backup in place of the disk of a replica that is down. */
     public void restore() throws IOException {
         requireDown();
-        Folders.copy(backup(), spec.data());
+        FileTrees.copy(backup(), spec.data());
     }
 
     /** Changes how a replica that is down will next be started. */

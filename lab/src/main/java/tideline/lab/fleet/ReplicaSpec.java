@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /**
  * How to start one replica.

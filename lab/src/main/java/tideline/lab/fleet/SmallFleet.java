@@ -6,9 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import tideline.base.disk.FileTrees;
 import tideline.client.Endpoint;
 import tideline.client.Tideline;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** One depot and a few trains, each with a link that can be cut, in a folder that is removed on closing. */
 public final class SmallFleet implements AutoCloseable {
@@ -61,7 +62,7 @@ public final class SmallFleet implements AutoCloseable {
         }
         depotClient.close();
         depot.close();
-        Folders.delete(folder);
+        FileTrees.delete(folder);
     }
 
     private void addTrain(String name, String... flags) throws IOException, InterruptedException {

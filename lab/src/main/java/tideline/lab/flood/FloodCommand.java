@@ -13,11 +13,11 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tideline.lab.fleet.Folders;
+import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.flood.Flood.Manner;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** {@code tideline rig flood}. */
 @Command(
@@ -81,10 +81,10 @@ public final class FloodCommand implements Callable<Integer> {
                     "seed %d: %d floods, and the longest PUT took %d ms%n", chosen, floods, longestPut.toMillis());
         } catch (IOException failure) {
             System.out.printf("seed %d FAILED: %s. The log is in %s%n", chosen, failure.getMessage(), folder);
-            Folders.delete(spec.data());
+            FileTrees.delete(spec.data());
             return 1;
         }
-        Folders.delete(folder);
+        FileTrees.delete(folder);
         return 0;
     }
 

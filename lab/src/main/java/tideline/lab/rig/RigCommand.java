@@ -19,8 +19,8 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tideline.base.disk.FileTrees;
 import tideline.lab.extremes.ExtremesCommand;
-import tideline.lab.fleet.Folders;
 import tideline.lab.fleet.Ports;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.flood.FloodCommand;
@@ -32,7 +32,7 @@ import tideline.lab.rig.host.Releases;
 import tideline.lab.rig.scenario.Action;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.rig.scenario.ScenarioText;
-import tideline.server.certs.Authority;
+import tideline.server.certs.CertificateAuthority;
 
 /** {@code tideline rig}. */
 @Command(
@@ -141,7 +141,7 @@ public final class RigCommand implements Callable<Integer> {
         }
         int exitCode = ReportCommand.report(History.read(List.of(out)), out, console);
         if (exitCode == 0 && data == null) {
-            Folders.delete(folder);
+            FileTrees.delete(folder);
         } else {
             System.err.println("The replicas' data and logs are in " + folder);
         }
@@ -165,7 +165,7 @@ public final class RigCommand implements Callable<Integer> {
         return 0;
     }
 
-    private @Nullable Authority authority() throws IOException, GeneralSecurityException {
-        return tls == null ? null : Authority.open(tls.toAbsolutePath());
+    private @Nullable CertificateAuthority authority() throws IOException, GeneralSecurityException {
+        return tls == null ? null : CertificateAuthority.open(tls.toAbsolutePath());
     }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 @Timeout(180)
 class BackupIT {

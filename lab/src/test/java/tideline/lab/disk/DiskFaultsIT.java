@@ -20,11 +20,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
-import tideline.server.disk.Trees;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** Real processes on real file systems that really fail. */
 @Timeout(180)
@@ -137,7 +137,7 @@ class DiskFaultsIT {
                         .send("POST", "/v1/batch?wait_for=peer", lines.getBytes(UTF_8))
                         .json();
             }
-            while (Trees.sizeBytes(disk.path().resolve("indexes")) < 2 << 20) {
+            while (FileTrees.sizeBytes(disk.path().resolve("indexes")) < 2 << 20) {
                 Thread.sleep(100);
             }
             disk.fill();

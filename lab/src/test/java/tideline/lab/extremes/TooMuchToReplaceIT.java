@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** The one valid write that is refused while the disk has room. A small heap brings the limit within reach. */
 class TooMuchToReplaceIT {

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.server.certs.Authority;
+import tideline.server.certs.CertificateAuthority;
 
 /** Two trains with {@code --neighbour auto}, each in a network namespace of its own. Skipped where those are refused. */
 class NeighbourDiscoveryIT {
@@ -33,7 +33,7 @@ class NeighbourDiscoveryIT {
     @Test
     void trainsThatAreCoupledAfterTheyStartFindEachOtherAndShareAWrite() throws Exception {
         assumeTrue(canMakeNamespaces(), "this machine allows no network namespaces");
-        Authority authority = Authority.create(dir.resolve("certs"), "railway");
+        CertificateAuthority authority = CertificateAuthority.create(dir.resolve("certs"), "railway");
         Process front = start("train-1", authority);
         Process rear = start("train-2", authority);
         String tag = run(front, TIDELINE + " put defects crack '{\"km\":12}'").strip();
@@ -47,7 +47,7 @@ class NeighbourDiscoveryIT {
         assertTrue(run(rear, TIDELINE + " status").matches("(?s).*writes from +train-1.*"));
     }
 
-    private Process start(String name, Authority authority) throws Exception {
+    private Process start(String name, CertificateAuthority authority) throws Exception {
         String serve =
                 "%s serve --name %s --role train --data %s --tls %s --listen 0.0.0.0:7500 --peer 192.0.2.99:7500 --neighbour auto"
                         .formatted(

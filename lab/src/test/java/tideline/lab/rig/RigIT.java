@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.lab.Main;
+import tideline.lab.LabCommand;
 
 @Tag("timeline")
 class RigIT {
@@ -18,7 +18,7 @@ class RigIT {
     void realProcessesKeepThePromisesThroughEveryKindOfFault(@TempDir Path out) throws IOException {
         Path scenario = Path.of(System.getProperty("tideline.home"), "scenarios", "smoke.rig");
 
-        assertEquals(0, Main.run("rig", scenario.toString(), "--out", out.toString()));
+        assertEquals(0, LabCommand.run("rig", scenario.toString(), "--out", out.toString()));
 
         JsonNode summary =
                 new ObjectMapper().readTree(out.resolve("summary.json").toFile());

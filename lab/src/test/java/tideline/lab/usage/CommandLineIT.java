@@ -18,7 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.cli.Main;
+import tideline.cli.TidelineCommand;
 import tideline.client.Edit;
 import tideline.client.Endpoint;
 import tideline.client.Json;
@@ -120,7 +120,7 @@ class CommandLineIT {
                 tideline("patch", "assets", "A2", "{}", "--wait-for=peer", "--timeout=10ms")
                         .exitCode());
         assertTrue(client.records("assets", Json.class).get("A2").isPresent());
-        assertEquals(5, Main.commandLine().execute("status", "--url=127.0.0.1:" + Ports.freeBlock(1)));
+        assertEquals(5, TidelineCommand.commandLine().execute("status", "--url=127.0.0.1:" + Ports.freeBlock(1)));
     }
 
     @Test
@@ -222,7 +222,7 @@ class CommandLineIT {
     /** In this JVM, which is quicker, and will do for a command that prints nothing. */
     private static int exitCode(String token, String... arguments) {
         var address = Stream.of("--url=" + depot.url(), "--ca=" + depot.authority(), "--token=" + token);
-        return Main.commandLine()
+        return TidelineCommand.commandLine()
                 .execute(Stream.concat(Stream.of(arguments), address).toArray(String[]::new));
     }
 

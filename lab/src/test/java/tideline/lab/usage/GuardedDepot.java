@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import tideline.lab.fleet.ReplicaSpec;
-import tideline.server.certs.Authority;
+import tideline.server.certs.CertificateAuthority;
 
 /** A lone depot set up as in production: a config file, certificates, and a token for every call. */
 record GuardedDepot(Process process, String url, Path authority) implements AutoCloseable {
@@ -19,7 +19,7 @@ record GuardedDepot(Process process, String url, Path authority) implements Auto
 
     /** @param scheme {@code http} or {@code https} */
     static GuardedDepot start(Path folder, String scheme) throws Exception {
-        Path certificates = Authority.create(folder.resolve("certs"), "test")
+        Path certificates = CertificateAuthority.create(folder.resolve("certs"), "test")
                 .issue("depot-1", List.of("127.0.0.1"), Duration.ofDays(1));
         Files.write(
                 folder.resolve("tokens"),

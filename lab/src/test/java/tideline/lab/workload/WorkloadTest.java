@@ -22,8 +22,8 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Replaced;
 import tideline.record.Write;
-import tideline.record.merge.Origin;
 import tideline.record.merge.RecordState;
+import tideline.record.origin.WritePreparer;
 
 class WorkloadTest {
     private static final int WRITES = 200_000;
@@ -97,9 +97,10 @@ class WorkloadTest {
             }
             Write write = writes.get(i);
             String writer = lineage.writerOf(write.tag().clock());
-            Origin origin = new Origin(lineage, writer, key -> spread.getOrDefault(key, RecordState.EMPTY));
+            WritePreparer preparer =
+                    new WritePreparer(lineage, writer, key -> spread.getOrDefault(key, RecordState.EMPTY));
             Edit edit = new Edit(write.op(), write.merge(), write.key(), write.fields(), List.of());
-            Write real = origin.prepare(List.of(edit), write.tag(), 0, 0).getFirst();
+            Write real = preparer.prepare(List.of(edit), write.tag(), 0, 0).getFirst();
             differing += tagsReplacedBy(real).equals(tagsReplacedBy(write)) ? 0 : 1;
         }
         // The two may rank equal stamps differently.

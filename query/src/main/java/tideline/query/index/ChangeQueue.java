@@ -8,8 +8,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
-import tideline.store.StoreListener.Step;
-import tideline.store.run.Run;
+import tideline.store.row.SortedRun;
+import tideline.store.row.StoreListener.Step;
 
 /**
  * The store's steps that one index has yet to take. A step arrives as the store's own runs, which costs its writer next to
@@ -23,7 +23,7 @@ final class ChangeQueue {
         long step();
     }
 
-    record Writes(long step, List<Run> runs) implements Change {}
+    record Writes(long step, List<SortedRun> runs) implements Change {}
 
     /** @param staged what the index made of the snapshot's rows */
     record Install(long step, ClockMap map, StagedIndex staged) implements Change {}
@@ -57,8 +57,8 @@ final class ChangeQueue {
     }
 
     /** Never waits. An index that is so far behind loses track instead, and is built again. */
-    void offerWrites(Step step, List<Run> runs) {
-        List<Run> relevant =
+    void offerWrites(Step step, List<SortedRun> runs) {
+        List<SortedRun> relevant =
                 runs.stream().filter(run -> run.bytesIn(indexer.keys()) > 0).toList();
         if (relevant.isEmpty()) {
             return;
@@ -82,8 +82,8 @@ final class ChangeQueue {
     synchronized void sift() {
         long maxBytes = space.maxSiftedBytes();
         while (siftedBytes < maxBytes && arrived.poll() instanceof Change change) {
-            if (change instanceof Writes(long step, List<Run> runs)) {
-                List<Run> kept = sift(runs);
+            if (change instanceof Writes(long step, List<SortedRun> runs)) {
+                List<SortedRun> kept = sift(runs);
                 siftedBytes += count(kept, 1);
                 count(runs, -1);
                 if (!kept.isEmpty()) {
@@ -98,7 +98,7 @@ final class ChangeQueue {
         }
     }
 
-    synchronized List<Run> sift(List<Run> runs) {
+    synchronized List<SortedRun> sift(List<SortedRun> runs) {
         return runs.stream()
                 .map(run -> run.sifted(indexer.keys(), indexer::sift))
                 .filter(run -> run.size() > 0)
@@ -123,9 +123,9 @@ final class ChangeQueue {
     }
 
     /** Returns the change in bytes. */
-    private long count(List<Run> runs, int sign) {
+    private long count(List<SortedRun> runs, int sign) {
         long bytes = 0;
-        for (Run run : runs) {
+        for (SortedRun run : runs) {
             bytes += sign * (run.sizeBytes() + RUN_OVERHEAD_BYTES);
             rows.addAndGet(sign * (long) run.size());
         }

@@ -3,17 +3,17 @@ package tideline.query.index;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import tideline.clock.ByteWriter;
-import tideline.clock.Horizon;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentBuilder;
 import tideline.record.Merged;
 import tideline.record.merge.VersionStamps;
-import tideline.store.run.Cursor;
-import tideline.store.run.KeyRange;
-import tideline.store.run.Keys;
+import tideline.store.row.KeyRange;
+import tideline.store.row.RowCursor;
+import tideline.store.row.RowKeys;
 
 /**
  * Has an empty row for every record with conflicts, and perhaps for some whose conflicts a {@code latest} write has since
@@ -25,7 +25,7 @@ import tideline.store.run.Keys;
  */
 final class ConflictIndexer implements Indexer {
     private static final int MAX_COLLECTIONS_TRACKED = 1_000;
-    private static final KeyRange EVERY_KEY = new KeyRange(Keys.first(), null);
+    private static final KeyRange EVERY_KEY = new KeyRange(RowKeys.first(), null);
 
     private final Map<String, Long> newestKeepStamps = new HashMap<>();
 
@@ -43,15 +43,15 @@ final class ConflictIndexer implements Indexer {
     }
 
     @Override
-    public boolean sift(Cursor change, ByteWriter entries) {
+    public boolean sift(RowCursor change, ByteWriter entries) {
         if (!change.keyStartsWith(prefix)) {
             collection = change.key().collection();
-            prefix = Keys.of(collection, "");
+            prefix = RowKeys.of(collection, "");
         }
         var stamps = VersionStamps.of(change.bytes(), change.stateFrom(), change.stateSize());
         if (stamps.newestKeep() < 0) {
             long newestKeep = Math.max(untrackedStamp, newestKeepStamps.getOrDefault(collection, 0L));
-            return stamps.hasRemovals() || stamps.oldestLatest() <= newestKeep;
+            return stamps.hasTombstones() || stamps.oldestLatest() <= newestKeep;
         }
         if (newestKeepStamps.size() < MAX_COLLECTIONS_TRACKED) {
             newestKeepStamps.merge(collection, stamps.newestKeep(), Math::max);
@@ -78,7 +78,7 @@ final class ConflictIndexer implements Indexer {
 
     private record ConflictRowMaker(LevelsEdit edit, SegmentBuilder out) implements RowMaker {
         @Override
-        public void addRecord(Cursor record) {
+        public void addRecord(RowCursor record) {
             boolean mayConflict = record.large() != null
                     || VersionStamps.of(record.bytes(), record.stateFrom(), record.stateSize())
                             .mayConflict();
@@ -90,16 +90,16 @@ final class ConflictIndexer implements Indexer {
         }
 
         @Override
-        public void addChange(Cursor change, RowFinder oldRows, Horizon known) {
+        public void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known) {
             if (oldRows.find(change.bytes(), change.keyFrom(), change.stateFrom()) instanceof BlockTableReader old) {
                 edit.kill(old);
             }
-            addMark(change.keyBytes(), RowMark.UNREAD);
+            addMark(change.keyBytes(), UnindexedRow.UNREAD);
         }
 
         @Override
         public void addCopy(BlockTableReader row) {
-            if (RowMark.on(row) instanceof RowMark mark) {
+            if (UnindexedRow.on(row) instanceof UnindexedRow mark) {
                 addMark(Arrays.copyOf(row.key(), row.keySize()), mark);
             } else {
                 out.addRow(row.key(), 0, row.keySize(), new ByteWriter(0));
@@ -107,7 +107,7 @@ final class ConflictIndexer implements Indexer {
         }
 
         @Override
-        public void addMark(byte[] key, RowMark mark) {
+        public void addMark(byte[] key, UnindexedRow mark) {
             mark.addRow(key, 0, key.length, out);
         }
 

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.query.segment.BlockTableReader;
-import tideline.query.segment.Levels;
 import tideline.query.segment.LiveRows;
+import tideline.query.segment.SegmentLevels;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.store.RecordCursor;
-import tideline.store.View;
-import tideline.store.run.Keys;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.View;
+import tideline.store.row.RowKeys;
 
 /**
  * Finds the first records that have conflicts.
@@ -20,12 +20,14 @@ import tideline.store.run.Keys;
  */
 public record ConflictSearch(
         @Nullable String collection, @Nullable Key after, int limit) {
-    List<Key> byIndex(Levels levels, View view) {
+    List<Key> byIndex(SegmentLevels levels, View view) {
         List<Key> found = new ArrayList<>();
-        byte[] start = after != null ? Keys.after(after) : collection != null ? Keys.of(collection, "") : Keys.first();
+        byte[] start = after != null
+                ? RowKeys.after(after)
+                : collection != null ? RowKeys.of(collection, "") : RowKeys.first();
         var rows = new LiveRows(levels, start);
         while (found.size() < limit && rows.next() instanceof BlockTableReader row) {
-            Key key = Keys.parse(row.key(), 0, row.keySize());
+            Key key = RowKeys.parse(row.key(), 0, row.keySize());
             if (collection != null && !collection.equals(key.collection())) {
                 break;
             }

@@ -2,18 +2,18 @@ package tideline.query.index;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteWriter;
-import tideline.clock.Horizon;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
 import tideline.query.FieldPath;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentBuilder;
-import tideline.record.Thresholds;
-import tideline.record.merge.FieldSubset;
 import tideline.record.merge.LargeRecord;
-import tideline.store.run.Cursor;
-import tideline.store.run.KeyRange;
+import tideline.record.subset.FieldSubset;
+import tideline.store.row.KeyRange;
+import tideline.store.row.RowCursor;
 
 /** Lists a collection's records in the order of some of their fields. Each row is a {@link FieldRow}. */
 final class FieldIndexer implements Indexer {
@@ -43,7 +43,7 @@ final class FieldIndexer implements Indexer {
     }
 
     @Override
-    public boolean sift(Cursor change, ByteWriter entries) {
+    public boolean sift(RowCursor change, ByteWriter entries) {
         int before = entries.size();
         fields.appendEntries(change.bytes(), change.stateFrom(), change.stateSize(), entries);
         return entries.size() > before;
@@ -71,23 +71,23 @@ final class FieldIndexer implements Indexer {
         }
 
         @Override
-        public void addRecord(Cursor record) {
+        public void addRecord(RowCursor record) {
             if (take(record, null)) {
                 row.state().reduce();
                 write(record.bytes(), record.keyFrom(), record.stateFrom());
             } else {
-                addMark(record.keyBytes(), RowMark.TOO_LARGE);
+                addMark(record.keyBytes(), UnindexedRow.TOO_LARGE);
             }
         }
 
         @Override
-        public void addChange(Cursor change, RowFinder oldRows, Horizon known) {
+        public void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known) {
             boolean fits = take(change, known);
             if (fits && row.state().isEmpty()) {
                 return;
             }
             BlockTableReader old = oldRows.find(change.bytes(), change.keyFrom(), change.stateFrom());
-            RowMark mark = !fits ? RowMark.UNREAD : old == null ? null : RowMark.on(old);
+            UnindexedRow mark = !fits ? UnindexedRow.UNREAD : old == null ? null : UnindexedRow.on(old);
             if (mark == null && old != null) {
                 row.read(old);
             }
@@ -107,7 +107,7 @@ final class FieldIndexer implements Indexer {
 
         @Override
         public void addCopy(BlockTableReader old) {
-            if (RowMark.on(old) instanceof RowMark mark) {
+            if (UnindexedRow.on(old) instanceof UnindexedRow mark) {
                 mark.addRow(old.key(), 0, old.keySize(), out);
             } else {
                 row.clear();
@@ -117,7 +117,7 @@ final class FieldIndexer implements Indexer {
         }
 
         @Override
-        public void addMark(byte[] key, RowMark mark) {
+        public void addMark(byte[] key, UnindexedRow mark) {
             mark.addRow(key, 0, key.length, out);
         }
 
@@ -127,7 +127,7 @@ final class FieldIndexer implements Indexer {
         }
 
         /** Starts the row with a cursor's entries, unless they are too many. */
-        private boolean take(Cursor source, @Nullable Horizon known) {
+        private boolean take(RowCursor source, @Nullable CachedCausalContext known) {
             row.clear();
             if (!(source.large() instanceof LargeRecord large)) {
                 row.state().addEntries(source.bytes(), source.stateFrom(), source.stateSize(), known);
@@ -143,7 +143,7 @@ final class FieldIndexer implements Indexer {
             encoded.clear();
             row.writeTo(encoded, out);
             if (encoded.size() > MAX_ROW_BYTES) {
-                RowMark.TOO_LARGE.addRow(key, from, to, out);
+                UnindexedRow.TOO_LARGE.addRow(key, from, to, out);
             } else if (encoded.size() > 0) {
                 IndexEntry.addAll(row, out);
                 out.addRow(key, from, to, encoded);

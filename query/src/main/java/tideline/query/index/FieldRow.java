@@ -2,15 +2,15 @@ package tideline.query.index;
 
 import java.util.Arrays;
 import java.util.List;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.query.FieldPath;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.IndexSegment;
 import tideline.query.segment.SegmentBuilder;
-import tideline.record.merge.FieldSubset;
-import tideline.record.merge.SubsetState;
-import tideline.record.merge.SubsetVersion;
+import tideline.record.subset.FieldSubset;
+import tideline.record.subset.SubsetState;
+import tideline.record.subset.SubsetVersion;
 
 /**
  * What an index knows of one record: the versions that survive in its <em>columns</em>, which are the indexed paths. One
@@ -55,7 +55,7 @@ final class FieldRow {
         values.clear();
     }
 
-    /** Adds the versions of a row that has no {@link RowMark}. */
+    /** Adds the versions of a row that has no {@link UnindexedRow}. */
     void read(BlockTableReader row) {
         IndexSegment segment = row.segment();
         for (ByteReader in = row.value(); in.remaining() > 0; ) {

@@ -2,18 +2,18 @@ package tideline.query.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import tideline.base.budget.Thresholds;
 import tideline.query.segment.LevelsEdit;
-import tideline.record.Thresholds;
 import tideline.store.RocksStore;
-import tideline.store.run.KeyRange;
+import tideline.store.row.KeyRange;
 import tideline.store.snapshot.RowSource;
-import tideline.store.work.Workers;
+import tideline.store.work.WorkerPool;
 
 /**
  * Builds indexes from the store on several cores, a second or two at a time. Each slice has a view of its own, with which
  * the index is level, so no view stays open for long, no changes pile up, and a restart loses little.
  */
-record IndexBuilder(RocksStore store, Workers workers, IndexSpace space) {
+record IndexBuilder(RocksStore store, WorkerPool workers, IndexSpace space) {
     /** Of the store's files. For records of the usual size, a piece makes about one segment. */
     private static final long PIECE_BYTES = Thresholds.of(40 << 20, 1 << 10);
 
@@ -22,7 +22,7 @@ record IndexBuilder(RocksStore store, Workers workers, IndexSpace space) {
     private static final int ROWS_BETWEEN_CHORES = Thresholds.of(1 << 14, 8);
 
     /** @param chore is run every few milliseconds, on any of the threads */
-    void buildSlice(Index index, Runnable chore) {
+    void buildSlice(SecondaryIndex index, Runnable chore) {
         index.whileLevel(store::rows, view -> {
             List<KeyRange> pieces = split(index.state().unbuilt(), view);
             List<KeyRange> slice = pieces.subList(0, Math.min(pieces.size(), PIECES_A_THREAD * workers.count()));

@@ -10,15 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.clock.Checksums;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
-import tideline.clock.MalformedException;
 import tideline.query.segment.IndexFailure;
-import tideline.query.segment.Levels;
 import tideline.query.segment.SegmentFolder;
-import tideline.store.run.KeyRange;
+import tideline.query.segment.SegmentLevels;
+import tideline.store.row.KeyRange;
 
 /**
  * The state from which an index goes on after a restart. It holds that state's segments, so their files stay. Thread-safe.
@@ -99,6 +99,6 @@ final class IndexCheckpoint {
             byte[] until = in.sized();
             return new KeyRange(from, until.length == 0 ? null : until);
         });
-        return new IndexState(Levels.readFrom(in, folder), unbuilt, map);
+        return new IndexState(SegmentLevels.readFrom(in, folder), unbuilt, map);
     }
 }

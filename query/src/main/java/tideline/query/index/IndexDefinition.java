@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import tideline.budget.Limit;
-import tideline.clock.ByteWriter;
+import tideline.base.budget.Limit;
+import tideline.base.bytes.ByteWriter;
 import tideline.query.BadQueryException;
 import tideline.query.Collation;
 import tideline.query.FieldPath;
@@ -22,8 +22,8 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.merge.RecordState;
-import tideline.store.RecordCursor;
-import tideline.store.View;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.View;
 
 /**
  * An index that a client has asked for. It is saved as an ordinary record in a reserved collection, so it reaches the

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 import tideline.query.Collation;
-import tideline.query.Value;
+import tideline.query.JsonValue;
 import tideline.query.segment.IndexSegment;
 import tideline.query.segment.SegmentBuilder;
 
@@ -31,7 +31,7 @@ final class IndexEntry {
     /** Lists the records that would need too many entries, which every query reads. */
     static final byte UNLISTED = 2;
 
-    /** See {@link RowMark#UNREAD}. */
+    /** See {@link UnindexedRow#UNREAD}. */
     static final byte UNREAD = 3;
 
     static final byte CONFLICTED = 4;
@@ -41,7 +41,7 @@ final class IndexEntry {
     /** One array may have more elements, but several may not multiply to more, so an index grows as its records do. */
     private static final int MAX_COMBINATIONS = 16;
 
-    private static final List<byte[]> ONLY_MISSING = List.of(Value.MISSING.key());
+    private static final List<byte[]> ONLY_MISSING = List.of(JsonValue.MISSING.key());
 
     private IndexEntry() {}
 

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import tideline.store.StoreListener;
-import tideline.store.run.KeyRange;
-import tideline.store.run.Run;
+import tideline.store.row.KeyRange;
+import tideline.store.row.SortedRun;
+import tideline.store.row.StoreListener;
 
 /** Passes on to each index what the store applies and stages. */
 final class IndexFeed implements StoreListener {
@@ -15,7 +15,7 @@ final class IndexFeed implements StoreListener {
 
     private final Runnable wake;
     private final AtomicBoolean definitionsChanged = new AtomicBoolean();
-    private volatile List<IndexKeeper> keepers = List.of();
+    private volatile List<IndexMaintainer> keepers = List.of();
     private volatile Runnable awaitQueuedQueries = () -> {};
     private volatile boolean isStagingInstalled;
 
@@ -24,7 +24,7 @@ final class IndexFeed implements StoreListener {
     }
 
     /** A step that is under way may miss them. */
-    void feedOnly(Collection<IndexKeeper> wanted) {
+    void feedOnly(Collection<IndexMaintainer> wanted) {
         keepers = List.copyOf(wanted);
     }
 
@@ -38,19 +38,19 @@ final class IndexFeed implements StoreListener {
     }
 
     @Override
-    public void beforeWrites(Step step, List<Run> runs) {
-        for (IndexKeeper keeper : keepers) {
+    public void beforeWrites(Step step, List<SortedRun> runs) {
+        for (IndexMaintainer keeper : keepers) {
             keeper.index().changes().offerWrites(step, runs);
         }
     }
 
     @Override
-    public void afterWrites(List<Run> runs, boolean areRemote) {
+    public void afterWrites(List<SortedRun> runs, boolean areRemote) {
         boolean hasWork = runs.stream().anyMatch(run -> run.bytesIn(DEFINITIONS) > 0);
         if (hasWork) {
             definitionsChanged.set(true);
         }
-        for (IndexKeeper keeper : keepers) {
+        for (IndexMaintainer keeper : keepers) {
             if (areRemote) {
                 keeper.keepUpWithBacklog();
             }
@@ -59,7 +59,7 @@ final class IndexFeed implements StoreListener {
         if (hasWork) {
             wake.run();
         }
-        if (areRemote && keepers.stream().anyMatch(IndexKeeper::isQueriedInBacklog)) {
+        if (areRemote && keepers.stream().anyMatch(IndexMaintainer::isQueriedInBacklog)) {
             awaitQueuedQueries.run();
         }
     }
@@ -89,7 +89,7 @@ final class IndexFeed implements StoreListener {
 
     @Override
     public void afterInstall() {
-        keepers.forEach(IndexKeeper::noteInstall);
+        keepers.forEach(IndexMaintainer::noteInstall);
         definitionsChanged.set(true);
         wake.run();
     }

@@ -6,16 +6,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 import tideline.query.Collation;
 import tideline.query.FieldPath;
+import tideline.query.JsonValue;
 import tideline.query.Query;
 import tideline.query.Selector;
 import tideline.query.Sort;
 import tideline.query.SortKey;
-import tideline.query.Value;
 import tideline.query.index.SegmentEntries.Span;
-import tideline.store.run.Keys;
+import tideline.store.row.RowKeys;
 
 /**
  * What one index can do for one query.
@@ -42,7 +42,7 @@ record IndexPlan(
     private static final Range EVERYTHING = new Range(new byte[0], IndexEntry.endOf(new byte[0]));
 
     /** Leaves out the lists that start with a marker. */
-    private static final Range EVERY_VALUE = new Range(Value.MISSING.key(), EVERYTHING.until);
+    private static final Range EVERY_VALUE = new Range(JsonValue.MISSING.key(), EVERYTHING.until);
 
     /** @param until exclusive */
     record Range(byte[] from, byte[] until) {
@@ -100,7 +100,7 @@ record IndexPlan(
             var ties = new Range(place, IndexEntry.endOf(place));
             var rest =
                     order.descending ? new Range(EVERYTHING.from, ties.from) : new Range(ties.until, EVERYTHING.until);
-            byte[] afterKey = order.isExact ? Keys.of(index.collection(), after.idText()) : null;
+            byte[] afterKey = order.isExact ? RowKeys.of(index.collection(), after.idText()) : null;
             within(all, rest).forEach(range -> spans.add(spanOf(range, null)));
             spans.addAll(
                     order.descending ? spans.size() : 0,

@@ -4,15 +4,15 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import tideline.base.budget.Thresholds;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.IndexSegment;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.LiveSegment;
 import tideline.query.segment.SegmentMerge;
-import tideline.record.Thresholds;
-import tideline.store.View;
-import tideline.store.run.Cursor;
-import tideline.store.run.Keys;
+import tideline.store.api.View;
+import tideline.store.row.RowCursor;
+import tideline.store.row.RowKeys;
 
 /**
  * Tidies one index without changing what it says: merges its levels, and reads the records that are marked as unread. The
@@ -22,12 +22,12 @@ final class IndexRewriter {
     private static final int READS_A_STEP = Thresholds.of(4_096, 4);
     private static final byte[] UNREAD = {IndexEntry.UNREAD};
 
-    private final Index index;
+    private final SecondaryIndex index;
     private final IndexSpace space;
     private final Supplier<View> views;
     private Optional<SegmentMerge> largeMerge = Optional.empty();
 
-    IndexRewriter(Index index, IndexSpace space, Supplier<View> views) {
+    IndexRewriter(SecondaryIndex index, IndexSpace space, Supplier<View> views) {
         this.index = index;
         this.space = space;
         this.views = views;
@@ -92,7 +92,7 @@ final class IndexRewriter {
         for (int row : unreadRowsOf(live)) {
             rows.moveTo(row);
             byte[] key = Arrays.copyOf(rows.key(), rows.keySize());
-            maker.addRecord(Cursor.on(key, view.find(Keys.parse(key, 0, key.length))));
+            maker.addRecord(RowCursor.on(key, view.find(RowKeys.parse(key, 0, key.length))));
             edit.kill(rows);
         }
         maker.finish();

@@ -12,7 +12,7 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tideline.query.Candidates;
+import tideline.query.CandidateSource;
 import tideline.query.Collation;
 import tideline.query.CollectionScan;
 import tideline.query.Document;
@@ -26,17 +26,17 @@ import tideline.query.ViewSource;
 import tideline.query.index.SegmentEntries.Span;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.IndexSegment;
-import tideline.query.segment.Levels;
 import tideline.query.segment.LiveSegment;
+import tideline.query.segment.SegmentLevels;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.store.View;
+import tideline.store.api.View;
 
 /**
  * Finds a query's matches through an index that shows the same instant as the view. It first visits the records whose
  * places say too little, and then walks the rest in order.
  */
-final class IndexScan implements Candidates {
+final class IndexScan implements CandidateSource {
     private final Query query;
     private final IndexPlan plan;
     private final List<LiveSegment> segments;
@@ -55,7 +55,7 @@ final class IndexScan implements Candidates {
     /** The rows that were visited before the walk. */
     private final Map<IndexSegment, BitSet> visited = new HashMap<>();
 
-    IndexScan(Query query, IndexPlan plan, Levels levels, View view, ViewSource views) {
+    IndexScan(Query query, IndexPlan plan, SegmentLevels levels, View view, ViewSource views) {
         this.query = query;
         this.plan = plan;
         this.segments = levels.segments().toList();

@@ -3,10 +3,10 @@ package tideline.query.index;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import tideline.budget.DiskBudget;
-import tideline.budget.DiskShare;
+import tideline.base.budget.DiskBudget;
+import tideline.base.budget.DiskShare;
+import tideline.base.budget.Thresholds;
 import tideline.query.segment.SegmentFolder;
-import tideline.record.Thresholds;
 
 /**
  * Divides the indexes' shares of the heap and the disk. Their segments come first. Half of the heap that is left is for

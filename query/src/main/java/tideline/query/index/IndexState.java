@@ -3,8 +3,8 @@ package tideline.query.index;
 import java.util.List;
 import tideline.clock.ClockMap;
 import tideline.query.segment.HeldLevels;
-import tideline.query.segment.Levels;
-import tideline.store.run.KeyRange;
+import tideline.query.segment.SegmentLevels;
+import tideline.store.row.KeyRange;
 
 /**
  * An index at one instant. Its segments can be read until it is closed.
@@ -13,7 +13,7 @@ import tideline.store.run.KeyRange;
  * @param map exactly the writes that the other rows reflect
  */
 record IndexState(HeldLevels held, List<KeyRange> unbuilt, ClockMap map) implements AutoCloseable {
-    Levels levels() {
+    SegmentLevels levels() {
         return held.levels();
     }
 

@@ -15,7 +15,7 @@ public record IndexStatus(IndexDefinition definition, Phase phase, long records,
     }
 
     /** @param keeper null for an index of the id alone, which needs no files */
-    static IndexStatus of(IndexDefinition definition, @Nullable IndexKeeper keeper) {
+    static IndexStatus of(IndexDefinition definition, @Nullable IndexMaintainer keeper) {
         if (keeper == null) {
             return new IndexStatus(definition, Phase.READY, 0, 0);
         }

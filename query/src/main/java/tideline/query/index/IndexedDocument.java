@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.query.Document;
 import tideline.query.FieldPath;
-import tideline.query.Value;
+import tideline.query.JsonValue;
 
 /**
  * As much of a record as an index has, given that each of its values there is regular.
@@ -43,20 +43,22 @@ record IndexedDocument(
         return new IndexedDocument(
                 columns,
                 id,
-                column -> numbers[column].length == 0 ? Value.MISSING.key() : values.toBytes(numbers[column][0]),
+                column -> numbers[column].length == 0 ? JsonValue.MISSING.key() : values.toBytes(numbers[column][0]),
                 column -> Arrays.stream(numbers[column]).skip(1).mapToObj(values::toBytes));
     }
 
     @Override
-    public List<Value> at(FieldPath path) {
+    public List<JsonValue> at(FieldPath path) {
         return List.of(
                 path.isId()
-                        ? Value.of(new String(id.get(), UTF_8))
-                        : new Value.Scalar(shown.apply(columns.indexOf(path))));
+                        ? JsonValue.of(new String(id.get(), UTF_8))
+                        : new JsonValue.Scalar(shown.apply(columns.indexOf(path))));
     }
 
     @Override
     public boolean anyConflictAt(FieldPath path, Predicate<Document> test) {
-        return conflicting.apply(columns.indexOf(path)).anyMatch(key -> test.test(_ -> List.of(new Value.Scalar(key))));
+        return conflicting
+                .apply(columns.indexOf(path))
+                .anyMatch(key -> test.test(_ -> List.of(new JsonValue.Scalar(key))));
     }
 }

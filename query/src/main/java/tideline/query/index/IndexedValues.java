@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.query.Collation;
 import tideline.query.FieldPath;
-import tideline.query.Value;
-import tideline.record.Thresholds;
-import tideline.record.merge.SubsetState;
+import tideline.query.JsonValue;
+import tideline.record.subset.SubsetState;
 
 /**
  * One record's indexed values, by number. Each is kept as no more than its entries need.
@@ -100,17 +100,17 @@ final class IndexedValues implements SubsetState.ValueKeeper {
         return in.oneByte() == IndexEntry.UNLISTED ? null : in.list(ByteReader::sized);
     }
 
-    private void write(List<Value> values) {
+    private void write(List<JsonValue> values) {
         if (values.size() == 1
-                && values.getFirst() instanceof Value.Scalar(var key)
+                && values.getFirst() instanceof JsonValue.Scalar(var key)
                 && key.length <= IndexEntry.MAX_VALUE_BYTES) {
             bytes.raw(key);
             return;
         }
         NavigableSet<byte[]> keys = new TreeSet<>(Collation::compare);
-        for (Value value : values) {
-            for (Value each : value instanceof Value.Array(var elements) ? elements : List.of(value)) {
-                if (each instanceof Value.Scalar(var key) && keys.size() <= MAX_SCALARS) {
+        for (JsonValue value : values) {
+            for (JsonValue each : value instanceof JsonValue.Array(var elements) ? elements : List.of(value)) {
+                if (each instanceof JsonValue.Scalar(var key) && keys.size() <= MAX_SCALARS) {
                     keys.add(IndexEntry.shortened(key));
                 }
             }

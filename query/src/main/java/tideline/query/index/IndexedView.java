@@ -1,6 +1,6 @@
 package tideline.query.index;
 
-import tideline.store.View;
+import tideline.store.api.View;
 
 /** The store and an index at one instant. */
 record IndexedView(View view, IndexState index) implements AutoCloseable {

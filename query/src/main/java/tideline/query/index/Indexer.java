@@ -1,19 +1,19 @@
 package tideline.query.index;
 
-import tideline.clock.ByteWriter;
-import tideline.clock.Horizon;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
-import tideline.store.run.Cursor;
-import tideline.store.run.KeyRange;
+import tideline.store.row.KeyRange;
+import tideline.store.row.RowCursor;
 
 /** What one kind of index makes of the store's rows. */
 sealed interface Indexer permits FieldIndexer, ConflictIndexer {
     /** Adds rows to an edit, in order of key. For one thread. */
     interface RowMaker {
         /** @param record has all of the record's entries */
-        void addRecord(Cursor record);
+        void addRecord(RowCursor record);
 
         /**
          * Replaces a record's row, if the change alters it.
@@ -21,11 +21,11 @@ sealed interface Indexer permits FieldIndexer, ConflictIndexer {
          * @param change has all of one step's entries for the record
          * @param known the writes that the old rows reflect
          */
-        void addChange(Cursor change, RowFinder oldRows, Horizon known);
+        void addChange(RowCursor change, RowFinder oldRows, CachedCausalContext known);
 
         void addCopy(BlockTableReader row);
 
-        void addMark(byte[] key, RowMark mark);
+        void addMark(byte[] key, UnindexedRow mark);
 
         void finish();
     }
@@ -34,7 +34,7 @@ sealed interface Indexer permits FieldIndexer, ConflictIndexer {
     KeyRange keys();
 
     /** Whether a change can matter. If so, appends those of its entries that do. It is shown every change, in order. */
-    boolean sift(Cursor change, ByteWriter entries);
+    boolean sift(RowCursor change, ByteWriter entries);
 
     /** Says that writes up to this stamp may have come without being sifted. */
     default void noteUnseenWrites(long highestStamp) {}

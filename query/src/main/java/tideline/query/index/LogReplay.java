@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
-import tideline.log.Extent;
 import tideline.log.Log;
-import tideline.log.Read;
+import tideline.log.LogExtent;
+import tideline.log.LogRead;
 import tideline.record.block.Block;
-import tideline.store.run.Fold;
-import tideline.store.run.Run;
+import tideline.store.row.SortedRun;
+import tideline.store.row.WriteSorter;
 
 /**
  * The writes between an index's checkpoint and the store as it started. The log is the index's write-ahead log, just as it
@@ -21,35 +21,35 @@ import tideline.store.run.Run;
  *
  * @param end of the log at the start, when the store had applied all of it
  */
-record LogReplay(Log log, Coverage saved, long end) {
+record LogReplay(Log log, CausalContext saved, long end) {
     private static final int READ_BYTES = 256 << 10;
 
     /** Null unless the log accounts for the whole difference, as it does not after a snapshot or with an older disk. */
     static @Nullable LogReplay between(ClockMap saved, ClockMap applied, Log log, Lineage lineage) {
-        Extent extent = log.extent();
-        Coverage shown = new Coverage(lineage, applied);
+        LogExtent extent = log.extent();
+        CausalContext shown = new CausalContext(lineage, applied);
         if (!lineage.knows(saved) || !shown.covers(saved) || !shown.covers(extent.newest())) {
             return null;
         }
-        Coverage held = new Coverage(lineage, saved);
+        CausalContext held = new CausalContext(lineage, saved);
         return held.covers(extent.oldest()) ? new LogReplay(log, held, extent.end()) : null;
     }
 
     /** Returns false if some of them have left the log since. */
-    boolean run(UnaryOperator<List<Run>> sift, long batchBytes, Consumer<List<Run>> join) {
-        List<Run> batch = new ArrayList<>();
+    boolean run(UnaryOperator<List<SortedRun>> sift, long batchBytes, Consumer<List<SortedRun>> join) {
+        List<SortedRun> batch = new ArrayList<>();
         long gatheredBytes = 0;
         long position = log.find(saved);
         if (!saved.covers(log.extent().oldest())) {
             return false;
         }
         while (position < end) {
-            if (!(log.read(position, end, saved, READ_BYTES) instanceof Read.Found(var blocks, long next))) {
+            if (!(log.read(position, end, saved, READ_BYTES) instanceof LogRead.Found(var blocks, long next))) {
                 return false;
             }
             // One at a time, since a read is measured as it is packed, and may unpack to a thousand times that.
             for (Block block : blocks) {
-                for (Run run : sift.apply(List.of(Fold.blocks(List.of(block))))) {
+                for (SortedRun run : sift.apply(List.of(WriteSorter.blocks(List.of(block))))) {
                     batch.add(run);
                     gatheredBytes += run.sizeBytes();
                 }

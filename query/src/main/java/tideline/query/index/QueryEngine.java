@@ -6,19 +6,19 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tideline.budget.DiskBudget;
-import tideline.budget.HeapShare;
+import tideline.base.budget.DiskBudget;
+import tideline.base.budget.HeapShare;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.query.CollectionScan;
 import tideline.query.Query;
-import tideline.query.Search;
+import tideline.query.QueryExecutor;
 import tideline.query.ViewSource;
 import tideline.query.segment.IndexFailure;
-import tideline.query.segment.Levels;
+import tideline.query.segment.SegmentLevels;
 import tideline.record.Key;
 import tideline.store.RocksStore;
-import tideline.store.View;
+import tideline.store.api.View;
 
 /** Answers queries, and lists conflicts: by an index if one is built, and otherwise by a scan. Thread-safe. */
 public final class QueryEngine implements AutoCloseable {
@@ -37,7 +37,7 @@ public final class QueryEngine implements AutoCloseable {
         REFUSE
     }
 
-    private final Indexes indexes;
+    private final IndexSet indexes;
 
     /** Nothing may be writing to the store yet. */
     public QueryEngine(Path folder, RocksStore store, Log log, Lineage lineage, DiskBudget disk) {
@@ -45,7 +45,7 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     QueryEngine(Path folder, RocksStore store, Log log, Lineage lineage, DiskBudget disk, long heapBytes) {
-        indexes = new Indexes(folder, store, log, lineage, new IndexSpace(heapBytes, disk));
+        indexes = new IndexSet(folder, store, log, lineage, new IndexSpace(heapBytes, disk));
         disk.register(indexes);
     }
 
@@ -79,13 +79,17 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     public <T, E extends Exception> void search(
-            Query query, Function<Search, T> searching, IfBuilding ifBuilding, ViewSource views, Output<T, E> output)
+            Query query,
+            Function<QueryExecutor, T> searching,
+            IfBuilding ifBuilding,
+            ViewSource views,
+            Output<T, E> output)
             throws E {
         boolean isBuilding = false;
         for (IndexPlan plan : plans(query)) {
-            if (indexes.keeperOf(plan.index()) instanceof IndexKeeper keeper) {
-                BiFunction<Levels, View, T> find = (levels, view) -> searching.apply(
-                        new Search(query, view, new IndexScan(query, plan, levels, view, views), views));
+            if (indexes.keeperOf(plan.index()) instanceof IndexMaintainer keeper) {
+                BiFunction<SegmentLevels, View, T> find = (levels, view) -> searching.apply(
+                        new QueryExecutor(query, view, new IndexScan(query, plan, levels, view, views), views));
                 if (tryIndex(keeper, plan.index().name(), find, views, output)) {
                     return;
                 }
@@ -96,7 +100,7 @@ public final class QueryEngine implements AutoCloseable {
             throw new IndexBuildingException();
         }
         try (View view = views.paced(views.open())) {
-            T found = searching.apply(new Search(query, view, new CollectionScan(query, view), views));
+            T found = searching.apply(new QueryExecutor(query, view, new CollectionScan(query, view), views));
             output.write(new Result<>(found, indexOfIds(query)), view);
         }
     }
@@ -123,9 +127,9 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Returns false, having written nothing, if the index is unbuilt or fails. */
     private <T, E extends Exception> boolean tryIndex(
-            IndexKeeper keeper,
+            IndexMaintainer keeper,
             @Nullable String name,
-            BiFunction<Levels, View, T> find,
+            BiFunction<SegmentLevels, View, T> find,
             ViewSource views,
             Output<T, E> output)
             throws E {

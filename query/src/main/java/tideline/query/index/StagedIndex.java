@@ -9,20 +9,20 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tideline.clock.ByteWriter;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
-import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.query.segment.BlockTableReader;
-import tideline.query.segment.Levels;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentFolder;
-import tideline.record.Thresholds;
-import tideline.store.StoreListener;
-import tideline.store.run.Cursor;
-import tideline.store.run.KeyRange;
+import tideline.query.segment.SegmentLevels;
+import tideline.store.row.KeyRange;
+import tideline.store.row.RowCursor;
+import tideline.store.row.StoreListener;
 
 /**
  * What an index will be once a snapshot is installed. Each staged file's rows are joined with the index as it was when the
@@ -63,7 +63,7 @@ final class StagedIndex implements AutoCloseable {
         return file;
     }
 
-    synchronized void noteWritten(Cursor change) {
+    synchronized void noteWritten(RowCursor change) {
         if (!closed && written.add(change.keyBytes()) && written.size() > MAX_WRITTEN) {
             close();
         }
@@ -90,7 +90,7 @@ final class StagedIndex implements AutoCloseable {
                 overlaps.add(new KeyRange(inOrder.get(from).first, end));
             }
         }
-        Levels joined = start.levels().with(whole);
+        SegmentLevels joined = start.levels().with(whole);
         try (var marks = new LevelsEdit(folder)) {
             markWritten(joined, marks);
             return new IndexState(folder.hold(joined.with(marks)), overlaps, map);
@@ -107,14 +107,14 @@ final class StagedIndex implements AutoCloseable {
         written.clear();
     }
 
-    private void markWritten(Levels levels, LevelsEdit edit) {
+    private void markWritten(SegmentLevels levels, LevelsEdit edit) {
         var oldRows = new RowFinder(levels);
         Indexer.RowMaker maker = indexer.rowMaker(edit, builderBytes);
         for (byte[] key : written) {
             if (oldRows.find(key, 0, key.length) instanceof BlockTableReader old) {
                 edit.kill(old);
             }
-            maker.addMark(key, RowMark.UNREAD);
+            maker.addMark(key, UnindexedRow.UNREAD);
         }
         maker.finish();
     }
@@ -133,7 +133,7 @@ final class StagedIndex implements AutoCloseable {
         private byte[] end = {};
 
         @Override
-        public void add(Cursor row) {
+        public void add(RowCursor row) {
             if (closed || !indexer.keys().contains(row)) {
                 return;
             }
@@ -143,7 +143,7 @@ final class StagedIndex implements AutoCloseable {
                     joining = new Joining(
                             indexer.rowMaker(edit, builderBytes),
                             new RowFinder(start.levels()),
-                            new Horizon(new Coverage(lineage, start.map())),
+                            new CachedCausalContext(new CausalContext(lineage, start.map())),
                             new ByteWriter());
                 }
                 joining.add(row);
@@ -175,8 +175,8 @@ final class StagedIndex implements AutoCloseable {
         }
     }
 
-    private record Joining(Indexer.RowMaker maker, RowFinder oldRows, Horizon known, ByteWriter lastKey) {
-        void add(Cursor row) {
+    private record Joining(Indexer.RowMaker maker, RowFinder oldRows, CachedCausalContext known, ByteWriter lastKey) {
+        void add(RowCursor row) {
             maker.addChange(row, oldRows, known);
             lastKey.clear();
             lastKey.raw(row.bytes(), row.keyFrom(), row.keySize());

@@ -12,10 +12,10 @@ import java.util.function.BooleanSupplier;
 public final class WantedIndexes {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private final List<IndexKeeper> keepers;
+    private final List<IndexMaintainer> keepers;
     private final Runnable wakeBuilder;
 
-    WantedIndexes(List<IndexKeeper> keepers, Runnable wakeBuilder) {
+    WantedIndexes(List<IndexMaintainer> keepers, Runnable wakeBuilder) {
         this.keepers = keepers;
         this.wakeBuilder = wakeBuilder;
     }
@@ -23,7 +23,7 @@ public final class WantedIndexes {
     /** Until one of them is built, or none is being built. */
     public void await(BooleanSupplier isStillWanted) {
         while (keepers.stream().noneMatch(keeper -> keeper.index().state().isBuilt()) && isStillWanted.getAsBoolean()) {
-            IndexKeeper best = keepers.stream()
+            IndexMaintainer best = keepers.stream()
                     .filter(keeper -> !keeper.isPaused())
                     .findFirst()
                     .orElse(null);

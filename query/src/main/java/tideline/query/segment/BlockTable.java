@@ -1,9 +1,9 @@
 package tideline.query.segment;
 
 import java.util.Arrays;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.record.Thresholds;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 
 /**
  * Where a table of sorted keys and their values lies in a segment. Its blocks have a fixed number of items, so an item

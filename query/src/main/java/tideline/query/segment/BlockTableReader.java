@@ -3,9 +3,9 @@ package tideline.query.segment;
 import static tideline.query.segment.BlockTable.BLOCK_ITEMS;
 
 import java.util.Arrays;
-import tideline.clock.ByteReader;
-import tideline.clock.Checksums;
-import tideline.store.run.Words;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.Checksums;
+import tideline.store.row.KeyWords;
 
 /**
  * Stands on one item of a {@link BlockTable} at a time, and is quickest when it moves forward. Each block is copied out
@@ -103,7 +103,7 @@ public final class BlockTableReader {
 
     private int lastBlockStartingBy(byte[] wanted, int from, int to) {
         long[] fences = table.fences();
-        long word = Words.at(wanted, from + commonPrefix, to);
+        long word = KeyWords.at(wanted, from + commonPrefix, to);
         int low = item < 0 ? 0 : blockNumber;
         int high = fences.length - 1;
         // Most keys of a batch are in the same block as the one before, so the next block is tried first.

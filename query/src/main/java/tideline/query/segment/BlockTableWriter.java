@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import tideline.clock.ByteWriter;
-import tideline.clock.Checksums;
-import tideline.store.run.Words;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
+import tideline.store.row.KeyWords;
 
 /** Appends a {@link BlockTable} to a buffer. */
 final class BlockTableWriter {
@@ -50,7 +50,7 @@ final class BlockTableWriter {
         var table = new BlockTable(
                 size, firstKey, lastKey.toBytes(), blockStarts.build().toArray(), new long[firstKeys.size()]);
         int common = table.commonPrefix();
-        Arrays.setAll(table.fences(), block -> Words.at(firstKeys.get(block), common, firstKeys.get(block).length));
+        Arrays.setAll(table.fences(), block -> KeyWords.at(firstKeys.get(block), common, firstKeys.get(block).length));
         return table;
     }
 

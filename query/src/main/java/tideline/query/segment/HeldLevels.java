@@ -4,16 +4,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Levels whose segments can be read until this is closed, whatever becomes of the index meanwhile. */
 public final class HeldLevels implements AutoCloseable {
-    private final Levels levels;
+    private final SegmentLevels levels;
     private final Runnable release;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    HeldLevels(Levels levels, Runnable release) {
+    HeldLevels(SegmentLevels levels, Runnable release) {
         this.levels = levels;
         this.release = release;
     }
 
-    public Levels levels() {
+    public SegmentLevels levels() {
         return levels;
     }
 

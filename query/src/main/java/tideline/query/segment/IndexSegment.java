@@ -3,9 +3,9 @@ package tideline.query.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.clock.Checksums;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
 
 /**
  * Some rows of an index, and the entries that list them. Immutable. Its blocks are in a mapped file, or on the heap if

@@ -7,11 +7,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tideline.clock.ByteWriter;
-import tideline.store.run.KeyRange;
+import tideline.base.bytes.ByteWriter;
+import tideline.store.row.KeyRange;
 
 /**
- * A change to some {@link Levels}: rows that die, and a level's worth of new ones. It keeps its new segments until it is
+ * A change to some {@link SegmentLevels}: rows that die, and a level's worth of new ones. It keeps its new segments until it is
  * closed. One thread fills it, though another may close it meanwhile.
  */
 public final class LevelsEdit implements AutoCloseable {
@@ -39,7 +39,7 @@ public final class LevelsEdit implements AutoCloseable {
     }
 
     /** Only the live ones, since the death of a row that is dead already would be taken to make its successor stale. */
-    public void killAll(Levels levels, KeyRange range) {
+    public void killAll(SegmentLevels levels, KeyRange range) {
         for (LiveSegment live : levels.segments().toList()) {
             IndexSegment segment = live.segment();
             int from = segment.rows().firstAtOrAfter(range.from());
@@ -79,7 +79,7 @@ public final class LevelsEdit implements AutoCloseable {
      * The new segments, as a level. A merge copies rows while the index moves on, and a row that has died since it was
      * copied has a newer one, or none. So its copy is dead from the start.
      */
-    List<LiveSegment> survivorsIn(Levels now) {
+    List<LiveSegment> survivorsIn(SegmentLevels now) {
         List<LiveSegment> level = added.stream()
                 .sorted(Comparator.comparing(IndexSegment::firstKey, Arrays::compareUnsigned))
                 .map(segment -> LiveSegment.of(segment, new BitSet()))
@@ -90,7 +90,7 @@ public final class LevelsEdit implements AutoCloseable {
         kills.forEach((segment, rows) -> {
             BitSet dead = deadNow.get(segment);
             if (!level.isEmpty() && (dead == null || dead.intersects(rows))) {
-                var copies = new RowFinder(new Levels(List.of(level)));
+                var copies = new RowFinder(new SegmentLevels(List.of(level)));
                 BlockTableReader original = segment.rows();
                 rows.stream().filter(row -> dead == null || dead.get(row)).forEach(row -> {
                     original.moveTo(row);

@@ -11,7 +11,7 @@ public final class LiveRows {
     private final PriorityQueue<LevelRows> waiting = new PriorityQueue<>();
     private @Nullable LevelRows current;
 
-    public LiveRows(Levels levels, byte[] fromKey) {
+    public LiveRows(SegmentLevels levels, byte[] fromKey) {
         for (List<LiveSegment> level : levels.all()) {
             var rows = new LevelRows(level, fromKey);
             if (rows.next()) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowFinder {
     private final LevelFinder[] levels;
 
-    public RowFinder(Levels levels) {
+    public RowFinder(SegmentLevels levels) {
         // What changed lately is the most likely to change again.
         this.levels = levels.all().reversed().stream().map(LevelFinder::new).toArray(LevelFinder[]::new);
     }

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import tideline.clock.ByteWriter;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteWriter;
 import tideline.clock.LongTable;
-import tideline.record.Thresholds;
-import tideline.store.run.KeyOrder;
+import tideline.store.row.KeySorter;
 
 /**
  * Makes segments of rows that come in order of key. For each row, add its entries and then the row itself, after which
@@ -108,7 +108,7 @@ public final class SegmentBuilder {
     private BlockTable writeEntries() {
         placeStarts[entryCount] = places.size();
         // It keeps entries with one place in order of row, which is the order of ties in a query's result.
-        KeyOrder order = new KeyOrder(places.buffer(), placeStarts, entryCount);
+        KeySorter order = new KeySorter(places.buffer(), placeStarts, entryCount);
         var table = new BlockTableWriter(segment);
         ByteWriter note = new ByteWriter(1);
         int[] starts = new int[GATHERED_ENTRIES];

@@ -20,8 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteWriter;
-import tideline.record.Thresholds;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteWriter;
 
 /** One index's segments. It counts the users of each, and deletes it when the last has let go. Thread-safe. */
 public final class SegmentFolder implements AutoCloseable {
@@ -80,7 +80,7 @@ public final class SegmentFolder implements AutoCloseable {
     }
 
     /** Keeps the segments from being deleted until the result is closed. The caller must be a user of each already. */
-    public synchronized HeldLevels hold(Levels levels) {
+    public synchronized HeldLevels hold(SegmentLevels levels) {
         List<IndexSegment> segments =
                 levels.segments().map(LiveSegment::segment).toList();
         segments.forEach(segment -> usageOf(segment).users++);
@@ -88,7 +88,7 @@ public final class SegmentFolder implements AutoCloseable {
     }
 
     /** Gives each of the segments a file, if it has none, and syncs it. For one thread at a time. */
-    public void makeDurable(Levels levels) {
+    public void makeDurable(SegmentLevels levels) {
         for (IndexSegment segment : levels.segments().map(LiveSegment::segment).toList()) {
             Usage usage = usageOf(segment);
             if (!usage.hasFile) {

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import tideline.record.Thresholds;
+import tideline.base.budget.Thresholds;
 
 /**
  * Moves the live rows of some levels into one new level. Every level costs each look-up and each query a search, and
@@ -32,26 +32,26 @@ public final class SegmentMerge {
     private final Set<IndexSegment> sources;
 
     private SegmentMerge(List<List<LiveSegment>> levels) {
-        sources = new Levels(levels).segments().map(LiveSegment::segment).collect(toSet());
+        sources = new SegmentLevels(levels).segments().map(LiveSegment::segment).collect(toSet());
     }
 
-    public static Optional<SegmentMerge> ofSmallLevels(Levels levels) {
+    public static Optional<SegmentMerge> ofSmallLevels(SegmentLevels levels) {
         return crowdAmong(
                 levels.all().stream()
-                        .filter(level -> Levels.liveRows(level) < SMALL_ROWS)
+                        .filter(level -> SegmentLevels.liveRows(level) < SMALL_ROWS)
                         .toList(),
                 FAN_IN);
     }
 
     /** @param isHurried leaves all but the largest crowds for later */
-    public static Optional<SegmentMerge> ofLargeLevels(Levels levels, boolean isHurried) {
+    public static Optional<SegmentMerge> ofLargeLevels(SegmentLevels levels, boolean isHurried) {
         return isHurried
                 ? crowdAmong(levels.all(), 3 * FAN_IN)
                 : ofGarbage(levels).or(() -> crowdAmong(levels.all(), FAN_IN));
     }
 
     /** Hands over the next rows, until the edit has a new segment of them. Returns whether any are left. */
-    public boolean step(Levels levels, LevelsEdit edit, Consumer<BlockTableReader> copy) {
+    public boolean step(SegmentLevels levels, LevelsEdit edit, Consumer<BlockTableReader> copy) {
         var rows = new LiveRows(levels.only(sources::contains), new byte[0]);
         for (BlockTableReader row = rows.next(); row != null; row = rows.next()) {
             if (edit.hasNewSegments()) {
@@ -72,19 +72,19 @@ public final class SegmentMerge {
     }
 
     /** The largest level that is worth rewriting, and with it all smaller ones. */
-    private static Optional<SegmentMerge> ofGarbage(Levels levels) {
+    private static Optional<SegmentMerge> ofGarbage(SegmentLevels levels) {
         long negligibleRows = Math.max(LEAST_CLASS_ROWS, levels.liveRows() / NEGLIGIBLE_PART);
         return levels.all().stream()
-                .filter(level -> Levels.deadRows(level)
-                        > Math.max(negligibleRows, Levels.liveRows(level) / LIVE_ROWS_TO_A_DEAD_ONE))
-                .map(Levels::liveRows)
+                .filter(level -> SegmentLevels.deadRows(level)
+                        > Math.max(negligibleRows, SegmentLevels.liveRows(level) / LIVE_ROWS_TO_A_DEAD_ONE))
+                .map(SegmentLevels::liveRows)
                 .max(Comparator.naturalOrder())
                 .map(most -> new SegmentMerge(levels.all().stream()
-                        .filter(level -> Levels.liveRows(level) <= most)
+                        .filter(level -> SegmentLevels.liveRows(level) <= most)
                         .toList()));
     }
 
     private static int sizeClass(List<LiveSegment> level) {
-        return (Long.SIZE + 1 - Long.numberOfLeadingZeros(Levels.liveRows(level) / LEAST_CLASS_ROWS)) / 2;
+        return (Long.SIZE + 1 - Long.numberOfLeadingZeros(SegmentLevels.liveRows(level) / LEAST_CLASS_ROWS)) / 2;
     }
 }

@@ -1,9 +1,9 @@
 package tideline.query.segment;
 
 import java.util.Arrays;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.store.run.Words;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.store.row.KeyWords;
 
 /** Numbers the first short values that a segment's rows have in one role, so that a row need not spell them out. */
 public final class ValueDictionary {
@@ -69,7 +69,7 @@ public final class ValueDictionary {
     private int slotOf(byte[] bytes, int from, int to) {
         long hash = 0;
         for (int at = from; at < to; at += Long.BYTES) {
-            hash = (Long.rotateLeft(hash, 31) + Long.reverseBytes(Words.at(bytes, at, to))) * 0x9E3779B97F4A7C15L;
+            hash = (Long.rotateLeft(hash, 31) + Long.reverseBytes(KeyWords.at(bytes, at, to))) * 0x9E3779B97F4A7C15L;
         }
         int slot = (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1L));
         while (slots[slot] != 0

@@ -32,18 +32,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.budget.DiskBudget;
+import tideline.base.budget.DiskBudget;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.Log;
 import tideline.log.LogLimits;
-import tideline.log.memory.MemoryDisk;
 import tideline.query.FieldPath;
 import tideline.query.Query;
-import tideline.query.Search;
+import tideline.query.QueryExecutor;
 import tideline.query.ViewSource;
 import tideline.query.index.IndexStatus.Phase;
 import tideline.query.index.QueryEngine.IfBuilding;
@@ -55,15 +54,16 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.store.Budget;
 import tideline.store.RocksStore;
-import tideline.store.SnapshotInstaller;
-import tideline.store.SnapshotReader;
-import tideline.store.StoreListener;
-import tideline.store.View;
-import tideline.store.run.Run;
+import tideline.store.api.SnapshotInstaller;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.View;
+import tideline.store.memtable.MemtableBudget;
+import tideline.store.row.SortedRun;
+import tideline.store.row.StoreListener;
 import tideline.store.work.SystemHost;
-import tideline.store.work.Workers;
+import tideline.store.work.WorkerPool;
+import tideline.testkit.MemoryDisk;
 
 /** An index on a real store, large enough to need files, on a disk whose free space the test decides. */
 @Timeout(120)
@@ -91,7 +91,7 @@ class QueryEngineTest {
     void open() {
         log = Log.open(new MemoryDisk(), lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
         lineage.add(new Clock(1, "depot", List.of()));
-        store = new RocksStore(dir.resolve("store"), lineage, new Budget(48 << 20, 256 << 20, 4 << 20), host);
+        store = new RocksStore(dir.resolve("store"), lineage, new MemtableBudget(48 << 20, 256 << 20, 4 << 20), host);
         engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
         write(IntStream.range(0, RECORDS).mapToObj(id -> put("" + id, id % 10)).toList());
     }
@@ -172,7 +172,7 @@ class QueryEngineTest {
         write(List.of(definition("by-line")));
         store.listen(new StoreListener() {
             @Override
-            public void beforeWrites(Step step, List<Run> runs) {
+            public void beforeWrites(Step step, List<SortedRun> runs) {
                 isUnderWay.release();
                 mayEnd.acquireUninterruptibly();
             }
@@ -226,12 +226,12 @@ class QueryEngineTest {
 
     @Test
     void aReplayHoldsOneBatchOfWritesThatPackWell() {
-        var saved = new Coverage(lineage, store.applied());
+        var saved = new CausalContext(lineage, store.applied());
         writeMegabytes(4, "line");
         List<Long> held = new ArrayList<>();
-        Consumer<List<Run>> note =
-                runs -> held.add(runs.stream().mapToLong(Run::sizeBytes).sum());
-        UnaryOperator<List<Run>> sift = runs -> {
+        Consumer<List<SortedRun>> note =
+                runs -> held.add(runs.stream().mapToLong(SortedRun::sizeBytes).sum());
+        UnaryOperator<List<SortedRun>> sift = runs -> {
             note.accept(runs);
             return runs;
         };
@@ -321,7 +321,7 @@ class QueryEngineTest {
             return store.view();
         });
         List<Result<Long>> answers = new ArrayList<>();
-        engine.search(LINE_SEVEN, Search::count, IfBuilding.SCAN, views, (result, _) -> answers.add(result));
+        engine.search(LINE_SEVEN, QueryExecutor::count, IfBuilding.SCAN, views, (result, _) -> answers.add(result));
         return answers.getFirst();
     }
 
@@ -330,7 +330,7 @@ class QueryEngineTest {
         List<Block> blocks = Blocks.encode(writes, lineage);
         ticks += edits.size();
         log.append(blocks, 1);
-        store.applyLocal(writes, blocks.stream().map(Block::spans).toList());
+        store.applyLocal(writes, blocks.stream().map(Block::ranges).toList());
     }
 
     private long indexBytes() {
@@ -365,14 +365,14 @@ class QueryEngineTest {
         }
 
         @Override
-        public Workers workers(String name, int count) {
+        public WorkerPool workers(String name, int count) {
             var inline = new ThreadPoolExecutor(0, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>()) {
                 @Override
                 public void execute(Runnable work) {
                     aroundIndexing.accept(work);
                 }
             };
-            return name.equals("index") ? new Workers(inline, 8) : super.workers(name, count);
+            return name.equals("index") ? new WorkerPool(inline, 8) : super.workers(name, count);
         }
     }
 

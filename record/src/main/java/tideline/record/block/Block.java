@@ -7,12 +7,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.clock.Checksums;
-import tideline.clock.MalformedException;
-import tideline.clock.Spans;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.TickRanges;
 import tideline.record.Write;
+import tideline.record.column.BitPacker;
+import tideline.record.column.BitUnpacker;
 
 /**
  * A run of writes in log order, packed for disk and wire alike. Immutable, and readable with no other block at hand.
@@ -29,7 +31,7 @@ public final class Block {
     private static final int MAX_SPARE_GROWTH = 24;
 
     private final byte[] bytes;
-    private final Header header;
+    private final BlockHeader header;
     private final int writeCount;
     private final int bodyOffset;
 
@@ -37,12 +39,12 @@ public final class Block {
      * What {@link #verify} decoded. Once someone has taken it, it lasts only until the next collection, which is
      * usually long enough for a depot's store and its feed to share it.
      */
-    private volatile @Nullable Reference<Batch> spare;
+    private volatile @Nullable Reference<DecodedBlock> spare;
 
-    private Block(byte[] bytes, Header header, int bodyOffset) {
+    private Block(byte[] bytes, BlockHeader header, int bodyOffset) {
         this.bytes = bytes;
         this.header = header;
-        this.writeCount = (int) header.spans().writeCount();
+        this.writeCount = (int) header.ranges().writeCount();
         this.bodyOffset = bodyOffset;
     }
 
@@ -56,20 +58,20 @@ public final class Block {
         MalformedException.unless(end > 0 && bytes.length <= MAX_BYTES, "block is too short or too long");
         int expected = new ByteReader(bytes, end, Integer.BYTES).fixedInt();
         MalformedException.unless(Checksums.of(bytes, 0, end) == expected, "block fails its checksum");
-        try (Unpacker unpacker = new Unpacker(bytes, 0, end)) {
-            return new Block(bytes, Header.readFrom(unpacker), unpacker.in.position());
+        try (BitUnpacker unpacker = new BitUnpacker(bytes, 0, end)) {
+            return new Block(bytes, BlockHeader.readFrom(unpacker), unpacker.in.position());
         }
     }
 
-    static Block encode(Batch batch) {
-        long rawBytes = batch.rawBytes();
+    static Block encode(DecodedBlock decoded) {
+        long rawBytes = decoded.rawBytes();
         MalformedException.unless(rawBytes <= MAX_BYTES, "a write is too large for a block");
-        Header header = new Header((int) rawBytes, batch.highestStamp(), batch.tags.spans);
-        ByteWriter out = new ByteWriter(256 + 20 * batch.size());
-        try (Packer packer = new Packer(out)) {
+        BlockHeader header = new BlockHeader((int) rawBytes, decoded.highestStamp(), decoded.tags.ranges);
+        ByteWriter out = new ByteWriter(256 + 20 * decoded.size());
+        try (BitPacker packer = new BitPacker(out)) {
             header.writeTo(packer);
             int bodyOffset = out.size();
-            Body.write(batch, packer);
+            BlockBody.write(decoded, packer);
             out.fixedInt(Checksums.of(out.buffer(), 0, out.size()));
             MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
             return new Block(out.toBytes(), header, bodyOffset);
@@ -85,13 +87,13 @@ public final class Block {
         return writeCount;
     }
 
-    /** About how much memory {@link #batch} takes, with names counted once for every write that has them. */
+    /** About how much memory {@link #decoded} takes, with names counted once for every write that has them. */
     public int rawBytes() {
         return header.rawBytes();
     }
 
-    public Spans spans() {
-        return header.spans();
+    public TickRanges ranges() {
+        return header.ranges();
     }
 
     public long highestStamp() {
@@ -105,9 +107,9 @@ public final class Block {
      * @throws MalformedException if not
      */
     public void verify() {
-        Batch batch = decode();
+        DecodedBlock decoded = decode();
         if (rawBytes() <= (long) MAX_SPARE_GROWTH * bytes.length) {
-            spare = new SoftReference<>(batch);
+            spare = new SoftReference<>(decoded);
         }
     }
 
@@ -115,16 +117,16 @@ public final class Block {
      * Decodes the block, which proves all that {@link #verify} does. The first call after that one usually gets its work
      * for nothing.
      */
-    public Batch batch() {
-        Reference<Batch> kept = spare;
-        Batch batch = kept == null ? null : kept.get();
-        spare = batch == null ? null : new WeakReference<>(batch);
-        return batch == null ? decode() : batch;
+    public DecodedBlock decoded() {
+        Reference<DecodedBlock> kept = spare;
+        DecodedBlock decoded = kept == null ? null : kept.get();
+        spare = decoded == null ? null : new WeakReference<>(decoded);
+        return decoded == null ? decode() : decoded;
     }
 
-    /** As {@link #batch}, as objects. */
+    /** As {@link #decoded}, as objects. */
     public List<Write> writes() {
-        return IntStream.range(0, writeCount).mapToObj(batch()::write).toList();
+        return IntStream.range(0, writeCount).mapToObj(decoded()::write).toList();
     }
 
     @Override
@@ -142,12 +144,12 @@ public final class Block {
         return "block of " + writeCount + " writes in " + bytes.length + " bytes";
     }
 
-    private Batch decode() {
-        try (Unpacker unpacker = new Unpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
-            Batch batch = Body.read(header, unpacker);
-            MalformedException.unless(batch.rawBytes() == rawBytes(), "size does not match the header");
-            MalformedException.unless(batch.highestStamp() == highestStamp(), "stamps do not match the header");
-            return batch;
+    private DecodedBlock decode() {
+        try (BitUnpacker unpacker = new BitUnpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
+            DecodedBlock decoded = BlockBody.read(header, unpacker);
+            MalformedException.unless(decoded.rawBytes() == rawBytes(), "size does not match the header");
+            MalformedException.unless(decoded.highestStamp() == highestStamp(), "stamps do not match the header");
+            return decoded;
         }
     }
 }

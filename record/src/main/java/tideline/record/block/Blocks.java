@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
-import tideline.clock.MalformedException;
 import tideline.record.Write;
 
 /** Makes blocks, from writes or from other blocks. The order of the writes is always kept. */
@@ -32,14 +32,14 @@ public final class Blocks {
     public static List<Block> encode(List<Write> writes, Lineage lineage) {
         List<Block> blocks = new ArrayList<>();
         for (int next = 0; next < writes.size(); ) {
-            BatchBuilder builder = new BatchBuilder(writes.size() - next);
+            BlockBuilder builder = new BlockBuilder(writes.size() - next);
             while (next < writes.size() && builder.offer(writes.get(next))) {
                 next++;
             }
-            Batch batch = builder.build(lineage::require);
-            batch.shapes().forEach(Shape::check);
-            pack(batch, blocks);
-            if (batch.size() == 1 && batch.rawBytes() > Names.MAX_LISTED * Batch.FIELD_BYTES) {
+            DecodedBlock decoded = builder.build(lineage::require);
+            decoded.shapes().forEach(WriteShape::check);
+            pack(decoded, blocks);
+            if (decoded.size() == 1 && decoded.rawBytes() > FieldNameLists.MAX_LISTED * DecodedBlock.FIELD_BYTES) {
                 // The builder takes a first write however large, so only a reader can say whether this one is too much.
                 blocks.getLast().verify();
             }
@@ -53,11 +53,11 @@ public final class Blocks {
     }
 
     /** As {@link #join}, leaving out the writes that are held. */
-    public static List<Block> without(List<Block> blocks, Coverage held) {
+    public static List<Block> without(List<Block> blocks, CausalContext held) {
         List<Block> needed = new ArrayList<>();
         long missing = 0;
         for (Block block : blocks) {
-            long missingHere = block.writeCount() - held.overlap(block.spans());
+            long missingHere = block.writeCount() - held.overlap(block.ranges());
             if (missingHere > 0) {
                 needed.add(block);
                 missing += missingHere;
@@ -75,15 +75,15 @@ public final class Blocks {
         LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
         List<Block> packed = new ArrayList<>();
         long left = wanted;
-        BatchBuilder builder = new BatchBuilder(left);
+        BlockBuilder builder = new BlockBuilder(left);
         for (Block block : blocks) {
-            block.spans().openings().forEach(opening -> openings.put(opening.id(), opening));
-            Batch batch = block.batch();
-            for (int row = 0; row < batch.size(); row++) {
-                if (batch.tick(row) > heldTickOf.applyAsLong(batch.clock(row))) {
-                    while (!builder.offer(batch, row)) {
+            block.ranges().openings().forEach(opening -> openings.put(opening.id(), opening));
+            DecodedBlock decoded = block.decoded();
+            for (int row = 0; row < decoded.size(); row++) {
+                if (decoded.tick(row) > heldTickOf.applyAsLong(decoded.clock(row))) {
+                    while (!builder.offer(decoded, row)) {
                         pack(builder.build(openingOf), packed);
-                        builder = new BatchBuilder(left);
+                        builder = new BlockBuilder(left);
                     }
                     left--;
                 }
@@ -94,18 +94,18 @@ public final class Blocks {
     }
 
     /** Only packing tells how well text packs. If it packs badly, the batch is cut into smaller ones. */
-    private static void pack(Batch batch, List<Block> into) {
-        Block whole = Block.encode(batch);
-        if (whole.bytes().length <= MAX_PACKED_BYTES || batch.size() == 1) {
+    private static void pack(DecodedBlock decoded, List<Block> into) {
+        Block whole = Block.encode(decoded);
+        if (whole.bytes().length <= MAX_PACKED_BYTES || decoded.size() == 1) {
             into.add(whole);
             return;
         }
         Map<Long, Clock> openings = new HashMap<>();
-        whole.spans().openings().forEach(opening -> openings.put(opening.id(), opening));
-        int partSize = Math.ceilDiv(batch.size(), 2 + whole.bytes().length / MAX_PACKED_BYTES);
-        for (int row = 0; row < batch.size(); ) {
-            BatchBuilder part = new BatchBuilder(partSize);
-            while (row < batch.size() && part.offer(batch, row)) {
+        whole.ranges().openings().forEach(opening -> openings.put(opening.id(), opening));
+        int partSize = Math.ceilDiv(decoded.size(), 2 + whole.bytes().length / MAX_PACKED_BYTES);
+        for (int row = 0; row < decoded.size(); ) {
+            BlockBuilder part = new BlockBuilder(partSize);
+            while (row < decoded.size() && part.offer(decoded, row)) {
                 row++;
             }
             pack(part.build(clock -> Objects.requireNonNull(openings.get(clock))), into);

@@ -15,7 +15,7 @@ import tideline.record.Write;
  * @param tags for each of the writes given, that of its last copy
  */
 public record FittedWrites(List<Write> writes, List<Tag> tags) {
-    /** A name counts for this much more than in a block, so that a share stays well below {@link Names#MAX_LISTED}. */
+    /** A name counts for this much more than in a block, so that a share stays well below {@link FieldNameLists#MAX_LISTED}. */
     private static final int MORE_NAME_BYTES = 24;
 
     /** A name is counted in characters, each of which may take three bytes. */
@@ -58,7 +58,7 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
         long bytes = 0;
         for (int i = 0; i < replaces.size(); i++) {
             Replaced entry = replaces.get(i);
-            long entryBytes = Replacements.rawBytes(entry)
+            long entryBytes = ReplacedLists.rawBytes(entry)
                     + (long) MORE_NAME_BYTES * entry.fields().size();
             if (bytes + entryBytes > SHARE_BYTES && i > from) {
                 shares.add(replaces.subList(from, i));

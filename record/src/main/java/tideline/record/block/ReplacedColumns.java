@@ -5,9 +5,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.clock.LongTable;
-import tideline.clock.Spans;
 import tideline.clock.Tag;
+import tideline.clock.TickRanges;
 import tideline.record.Replaced;
+import tideline.record.column.BitPacker;
+import tideline.record.column.BitUnpacker;
+import tideline.record.column.Longs;
+import tideline.record.column.NumberReader;
+import tideline.record.column.NumberSeries;
 
 /**
  * What each row replaces: a count for each row, shape by shape, then a scope, a clock and a tick for each entry.
@@ -18,17 +23,17 @@ import tideline.record.Replaced;
 final class ReplacedColumns {
     private record Scope(List<String> fields, boolean presence) {}
 
-    private final Spans spans;
+    private final TickRanges ranges;
     private final int[] spanOfRow;
-    private final Layout layout;
+    private final BlockLayout layout;
 
-    ReplacedColumns(Tags tags, Layout layout) {
-        this.spans = tags.spans;
+    ReplacedColumns(RowTags tags, BlockLayout layout) {
+        this.ranges = tags.ranges;
         this.spanOfRow = tags.spanOfRow;
         this.layout = layout;
     }
 
-    void write(Replacements replacements, Packer packer, Names.Writer names) {
+    void write(ReplacedLists replacements, BitPacker packer, FieldNameLists.Writer names) {
         Replaced[] entries = replacements.entries();
         Map<Scope, Integer> scopes = new LinkedHashMap<>();
         long[] scopeColumn = new long[entries.length];
@@ -49,20 +54,20 @@ final class ReplacedColumns {
         writeTags(replacements, packer);
     }
 
-    Replacements read(Unpacker unpacker, Names names, int maxEntries) {
+    ReplacedLists read(BitUnpacker unpacker, FieldNameLists names, int maxEntries) {
         Scope[] scopes = new Scope[(int) unpacker.in.upTo(maxEntries)];
         if (scopes.length == 0) {
-            return new Replacements(new int[spanOfRow.length + 1], new Replaced[0]);
+            return new ReplacedLists(new int[spanOfRow.length + 1], new Replaced[0]);
         }
         for (int i = 0; i < scopes.length; i++) {
             boolean presence = names.in.bool();
             scopes[i] = new Scope(names.readList(), presence);
         }
         int[] firsts = readFirsts(unpacker, maxEntries);
-        return new Replacements(firsts, readEntries(firsts, scopes, unpacker));
+        return new ReplacedLists(firsts, readEntries(firsts, scopes, unpacker));
     }
 
-    private void writeCounts(Replacements replacements, Packer packer) {
+    private void writeCounts(ReplacedLists replacements, BitPacker packer) {
         long[][] counts = new long[layout.rowsOfShape.length][];
         Arrays.setAll(counts, shape -> new long[layout.rowsOfShape[shape]]);
         int[] sizes = new int[counts.length];
@@ -75,10 +80,10 @@ final class ReplacedColumns {
         }
     }
 
-    private void writeTags(Replacements replacements, Packer packer) {
-        LongTable clockNumbers = new LongTable(spans.size());
-        for (int span = 0; span < spans.size(); span++) {
-            clockNumbers.raise(spans.clock(span), span + 1L);
+    private void writeTags(ReplacedLists replacements, BitPacker packer) {
+        LongTable clockNumbers = new LongTable(ranges.size());
+        for (int span = 0; span < ranges.size(); span++) {
+            clockNumbers.raise(ranges.clock(span), span + 1L);
         }
         Longs outsiders = new Longs(0);
         long[] clocks = new long[replacements.entries().length];
@@ -90,7 +95,7 @@ final class ReplacedColumns {
                 Tag tag = replacements.entries()[i].tag();
                 int clock = placeOf(tag.clock(), clockNumbers, outsiders);
                 clocks[i] = clock;
-                ticks[i] = clock < spans.size() ? Series.zigzag(latestTicks[clock] - tag.tick()) : tag.tick();
+                ticks[i] = clock < ranges.size() ? NumberSeries.zigzag(latestTicks[clock] - tag.tick()) : tag.tick();
             }
         }
         packer.out.varLong(outsiders.size());
@@ -99,30 +104,30 @@ final class ReplacedColumns {
         packer.numbers(ticks);
     }
 
-    private Replaced[] readEntries(int[] firsts, Scope[] scopes, Unpacker unpacker) {
+    private Replaced[] readEntries(int[] firsts, Scope[] scopes, BitUnpacker unpacker) {
         Replaced[] entries = new Replaced[firsts[spanOfRow.length]];
-        Numbers scopeColumn = unpacker.numbers(entries.length);
+        NumberReader scopeColumn = unpacker.numbers(entries.length);
         long[] outsiders = new long[unpacker.in.count(Long.BYTES)];
         Arrays.setAll(outsiders, _ -> unpacker.in.fixedLong());
-        Numbers clocks = unpacker.numbers(entries.length);
-        Numbers ticks = unpacker.numbers(entries.length);
+        NumberReader clocks = unpacker.numbers(entries.length);
+        NumberReader ticks = unpacker.numbers(entries.length);
         long[] latestTicks = ticksBefore();
         for (int row = 0, i = 0; i < entries.length; i++) {
             for (; firsts[row] <= i; row++) {
                 latestTicks[spanOfRow[row]]++;
             }
-            int clock = clocks.below(spans.size() + outsiders.length);
-            Tag tag = clock < spans.size()
-                    ? new Tag(spans.clock(clock), latestTicks[clock] - Series.unzigzag(ticks.next()))
-                    : new Tag(outsiders[clock - spans.size()], ticks.next());
+            int clock = clocks.below(ranges.size() + outsiders.length);
+            Tag tag = clock < ranges.size()
+                    ? new Tag(ranges.clock(clock), latestTicks[clock] - NumberSeries.unzigzag(ticks.next()))
+                    : new Tag(outsiders[clock - ranges.size()], ticks.next());
             Scope scope = scopes[scopeColumn.below(scopes.length)];
-            entries[i] = Replacements.checked(new Replaced(tag, scope.fields(), scope.presence()));
+            entries[i] = ReplacedLists.checked(new Replaced(tag, scope.fields(), scope.presence()));
         }
         return entries;
     }
 
-    private int[] readFirsts(Unpacker unpacker, int maxEntries) {
-        Numbers[] counts = new Numbers[layout.rowsOfShape.length];
+    private int[] readFirsts(BitUnpacker unpacker, int maxEntries) {
+        NumberReader[] counts = new NumberReader[layout.rowsOfShape.length];
         Arrays.setAll(counts, shape -> unpacker.numbers(layout.rowsOfShape[shape]));
         int[] firsts = new int[spanOfRow.length + 1];
         for (int row = 0; row < spanOfRow.length; row++) {
@@ -134,14 +139,14 @@ final class ReplacedColumns {
     private int placeOf(long clock, LongTable clockNumbers, Longs outsiders) {
         if (clockNumbers.get(clock) == 0) {
             outsiders.add(clock);
-            clockNumbers.raise(clock, (long) spans.size() + outsiders.size());
+            clockNumbers.raise(clock, (long) ranges.size() + outsiders.size());
         }
         return (int) clockNumbers.get(clock) - 1;
     }
 
     private long[] ticksBefore() {
-        long[] ticks = new long[spans.size()];
-        Arrays.setAll(ticks, span -> spans.firstTick(span) - 1);
+        long[] ticks = new long[ranges.size()];
+        Arrays.setAll(ticks, span -> ranges.firstTick(span) - 1);
         return ticks;
     }
 }

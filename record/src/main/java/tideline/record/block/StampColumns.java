@@ -1,7 +1,11 @@
 package tideline.record.block;
 
-import tideline.clock.MalformedException;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
+import tideline.record.column.BitPacker;
+import tideline.record.column.BitUnpacker;
+import tideline.record.column.NumberSeries;
+import tideline.record.column.RowOrigins;
 
 /** Each row's stamp, as a series of milliseconds and one of counters. */
 final class StampColumns {
@@ -9,28 +13,28 @@ final class StampColumns {
 
     private StampColumns() {}
 
-    static void write(long[] stamps, Tags tags, Packer packer) {
+    static void write(long[] stamps, RowTags tags, BitPacker packer) {
         long[] millis = new long[tags.size()];
         long[] counters = new long[tags.size()];
-        long[] lastStamps = new long[tags.spans.size()];
+        long[] lastStamps = new long[tags.ranges.size()];
         for (int row = 0; row < tags.size(); row++) {
             int span = tags.spanOfRow[row];
             millis[row] = Stamps.millis(stamps[row]);
             counters[row] = (stamps[row] - leastStamp(millis[row], lastStamps[span])) & COUNTER_MASK;
             lastStamps[span] = stamps[row];
         }
-        int[] rows = Origins.allRows(tags.size());
-        Origins origins = Origins.untimed(tags.spans.size(), tags.spanOfRow);
-        Series.write(millis, rows, origins, packer);
-        Series.write(counters, rows, origins, packer);
+        int[] rows = RowOrigins.allRows(tags.size());
+        RowOrigins origins = RowOrigins.untimed(tags.ranges.size(), tags.spanOfRow);
+        NumberSeries.write(millis, rows, origins, packer);
+        NumberSeries.write(counters, rows, origins, packer);
     }
 
-    static long[] read(Tags tags, Unpacker unpacker) {
+    static long[] read(RowTags tags, BitUnpacker unpacker) {
         long[] stamps = new long[tags.size()];
-        Origins origins = Origins.untimed(tags.spans.size(), tags.spanOfRow);
-        Series millisColumn = new Series(stamps.length, origins, unpacker);
-        Series counters = new Series(stamps.length, origins, unpacker);
-        long[] lastStamps = new long[tags.spans.size()];
+        RowOrigins origins = RowOrigins.untimed(tags.ranges.size(), tags.spanOfRow);
+        NumberSeries millisColumn = new NumberSeries(stamps.length, origins, unpacker);
+        NumberSeries counters = new NumberSeries(stamps.length, origins, unpacker);
+        long[] lastStamps = new long[tags.ranges.size()];
         for (int row = 0; row < stamps.length; row++) {
             int span = tags.spanOfRow[row];
             long millis = millisColumn.next(row);

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.clock.Horizon;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -16,7 +16,7 @@ import tideline.record.Write;
 
 /** Makes and reduces strings of entries inside a caller's buffers, for a store that does so millions of times. */
 public final class Entries {
-    static final Slice EXISTS = Slice.of("true");
+    static final EntrySlice EXISTS = EntrySlice.of("true");
 
     /** A kind, two longs, and three more numbers of a byte each. */
     private static final int LEAST_ENTRY_BYTES = 20;
@@ -38,30 +38,30 @@ public final class Entries {
         for (Field field : write.fields()) {
             byte[] json = field.json();
             if (json != null) {
-                Slice.write(field.name().getBytes(UTF_8), names);
-                Slice.write(json, values);
+                EntrySlice.write(field.name().getBytes(UTF_8), names);
+                EntrySlice.write(json, values);
                 setsValue = true;
             } else if (write.merge() == Merge.LATEST) {
-                Slice.write(field.name().getBytes(UTF_8), names);
-                Slice.NONE.writeTo(values);
+                EntrySlice.write(field.name().getBytes(UTF_8), names);
+                EntrySlice.NONE.writeTo(values);
             }
         }
         if (!setsValue && write.op() != Op.DELETE) {
-            Slice.NONE.writeTo(names);
+            EntrySlice.NONE.writeTo(names);
             EXISTS.writeTo(values);
         }
         int kind = kindOf(write.op(), write.merge());
         Tag tag = write.tag();
-        if (names.size() > 0 || kind == Version.LATEST_WHOLE) {
-            Version.writeHead(kind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
+        if (names.size() > 0 || kind == RecordVersion.LATEST_WHOLE) {
+            RecordVersion.writeHead(kind, write.stamp(), tag.clock(), tag.tick(), names.size(), values.size(), out);
             out.raw(names.buffer(), 0, names.size()).raw(values.buffer(), 0, values.size());
         }
-        appendRemovals(tag.clock(), tag.tick(), write.replaces(), out);
+        appendTombstones(tag.clock(), tag.tick(), write.replaces(), out);
     }
 
     /** Appends a string of entries that means the same as the given one: the shortest, unless that is megabytes. */
     public static void reduce(byte[] bytes, int offset, int length, ByteWriter out) {
-        if (Readings.tryReduce(bytes, offset, length, out)) {
+        if (LastWriterWinsFastPath.tryReduce(bytes, offset, length, out)) {
             return;
         }
         if (length > MAX_REDUCED_AT_ONCE_BYTES) {
@@ -70,20 +70,20 @@ public final class Entries {
                     .appendAll(out);
             return;
         }
-        List<Version> versions = new ArrayList<>();
-        List<Removal> all = new ArrayList<>();
+        List<RecordVersion> versions = new ArrayList<>();
+        List<Tombstone> all = new ArrayList<>();
         read(bytes, offset, length, versions, all);
-        Removals removals = new Removals(all);
-        for (Version version : Reducer.reduce(versions, removals)) {
+        TombstoneSet tombstones = new TombstoneSet(all);
+        for (RecordVersion version : EntryReducer.reduce(versions, tombstones)) {
             version.writeTo(out);
         }
-        for (Removal removal : removals.list()) {
-            removal.writeTo(out);
+        for (Tombstone tombstone : tombstones.list()) {
+            tombstone.writeTo(out);
         }
     }
 
     /** Appends those of the entries that a replica needs if it already holds some writes. */
-    public static void appendLacking(byte[] bytes, int offset, int length, Horizon held, ByteWriter out) {
+    public static void appendLacking(byte[] bytes, int offset, int length, CachedCausalContext held, ByteWriter out) {
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
             if (!entry.isKnownTo(held)) {
                 out.raw(bytes, entry.from, entry.end - entry.from);
@@ -94,17 +94,17 @@ public final class Entries {
     /** Appends each entry to the buffer that is chosen for the write that brought it. */
     public static void distribute(byte[] bytes, int offset, int length, BufferByWrite buffers) {
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
-            ByteWriter out = entry.isRemoval()
+            ByteWriter out = entry.isTombstone()
                     ? buffers.of(entry.removerClock, entry.removerTick)
                     : buffers.of(entry.clock, entry.tick);
             out.raw(bytes, entry.from, entry.end - entry.from);
         }
     }
 
-    /** Whether one of some writes made a removal among the entries. */
-    public static boolean haveRemovalBy(byte[] bytes, int offset, int length, Horizon removers) {
+    /** Whether one of some writes made a tombstone among the entries. */
+    public static boolean haveTombstoneBy(byte[] bytes, int offset, int length, CachedCausalContext removers) {
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
-            if (entry.isRemoval() && entry.isKnownTo(removers)) {
+            if (entry.isTombstone() && entry.isKnownTo(removers)) {
                 return true;
             }
         }
@@ -112,18 +112,18 @@ public final class Entries {
     }
 
     /**
-     * Appends the entries, reduced, without the removals that some writes made. They must be <em>all</em> of the
+     * Appends the entries, reduced, without the tombstones that some writes made. They must be <em>all</em> of the
      * record's entries from those writes, since a value that was left elsewhere would come back to life.
      */
-    public static void reclaim(byte[] bytes, int offset, int length, Horizon removers, ByteWriter out) {
-        List<Version> versions = new ArrayList<>();
-        List<Removal> all = new ArrayList<>();
+    public static void reclaim(byte[] bytes, int offset, int length, CachedCausalContext removers, ByteWriter out) {
+        List<RecordVersion> versions = new ArrayList<>();
+        List<Tombstone> all = new ArrayList<>();
         read(bytes, offset, length, versions, all);
-        Removals removals = new Removals(all);
-        Reducer.reduce(versions, removals).forEach(version -> version.writeTo(out));
-        removals.list().stream()
-                .filter(removal -> !removal.isKnownTo(removers))
-                .forEach(removal -> removal.writeTo(out));
+        TombstoneSet tombstones = new TombstoneSet(all);
+        EntryReducer.reduce(versions, tombstones).forEach(version -> version.writeTo(out));
+        tombstones.list().stream()
+                .filter(tombstone -> !tombstone.isKnownTo(removers))
+                .forEach(tombstone -> tombstone.writeTo(out));
     }
 
     /** The size of the fewest first entries that reach {@code wantedSize}, or of them all. */
@@ -133,7 +133,7 @@ public final class Entries {
         }
         ByteReader in = new ByteReader(bytes, offset, length);
         while (in.position() - offset < wantedSize) {
-            Entry.read(bytes, in);
+            RecordEntry.read(bytes, in);
         }
         return in.position() - offset;
     }
@@ -150,31 +150,31 @@ public final class Entries {
         return found == count;
     }
 
-    static void read(byte[] bytes, int offset, int length, List<Version> versions, List<Removal> removals) {
+    static void read(byte[] bytes, int offset, int length, List<RecordVersion> versions, List<Tombstone> tombstones) {
         ByteReader in = new ByteReader(bytes, offset, length);
         while (in.remaining() > 0) {
-            switch (Entry.read(bytes, in)) {
-                case Version version -> versions.add(version);
-                case Removal removal -> removals.add(removal);
+            switch (RecordEntry.read(bytes, in)) {
+                case RecordVersion version -> versions.add(version);
+                case Tombstone tombstone -> tombstones.add(tombstone);
             }
         }
     }
 
     static int kindOf(Op op, Merge merge) {
         if (merge == Merge.KEEP) {
-            return Version.KEEP;
+            return RecordVersion.KEEP;
         }
-        return op == Op.PATCH ? Version.LATEST : Version.LATEST_WHOLE;
+        return op == Op.PATCH ? RecordVersion.LATEST : RecordVersion.LATEST_WHOLE;
     }
 
-    static void appendRemovals(long clock, long tick, List<Replaced> replaces, ByteWriter out) {
+    static void appendTombstones(long clock, long tick, List<Replaced> replaces, ByteWriter out) {
         for (Replaced replaced : replaces) {
             Tag last = replaced.tag();
             if (replaced.presence()) {
-                new Removal(last.clock(), last.tick(), clock, tick, Slice.NONE).writeTo(out);
+                new Tombstone(last.clock(), last.tick(), clock, tick, EntrySlice.NONE).writeTo(out);
             }
             for (String field : replaced.fields()) {
-                new Removal(last.clock(), last.tick(), clock, tick, Slice.of(field)).writeTo(out);
+                new Tombstone(last.clock(), last.tick(), clock, tick, EntrySlice.of(field)).writeTo(out);
             }
         }
     }

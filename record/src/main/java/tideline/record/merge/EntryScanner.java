@@ -1,40 +1,40 @@
 package tideline.record.merge;
 
-import tideline.clock.ByteReader;
-import tideline.clock.Horizon;
+import tideline.base.bytes.ByteReader;
+import tideline.clock.CachedCausalContext;
 
 /** Steps through a string of entries without making an object of each. Its fields describe the entry that it is on. */
-final class EntryScanner {
+public final class EntryScanner {
     private final ByteReader in;
 
-    final byte[] bytes;
-    int from;
-    int kind;
-    long stamp;
-    long clock;
-    long tick;
-    long removerClock;
-    long removerTick;
+    public final byte[] bytes;
+    public int from;
+    public int kind;
+    public long stamp;
+    public long clock;
+    public long tick;
+    public long removerClock;
+    public long removerTick;
 
-    /** A removal's names are its one field, and it has no values. */
-    int namesFrom;
+    /** A tombstone's names are its one field, and it has no values. */
+    public int namesFrom;
 
-    int valuesFrom;
-    int end;
+    public int valuesFrom;
+    public int end;
 
-    EntryScanner(byte[] bytes, int offset, int length) {
+    public EntryScanner(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
         this.in = new ByteReader(bytes, offset, length);
     }
 
-    boolean next() {
+    public boolean next() {
         if (in.remaining() == 0) {
             return false;
         }
         from = in.position();
         kind = in.oneByte();
-        if (isRemoval()) {
-            readRemoval();
+        if (isTombstone()) {
+            readTombstone();
         } else {
             readVersion();
         }
@@ -42,13 +42,13 @@ final class EntryScanner {
         return true;
     }
 
-    boolean isRemoval() {
-        return kind == Removal.KIND;
+    public boolean isTombstone() {
+        return kind == Tombstone.KIND;
     }
 
-    /** Whether the write that brought it is among these. A removal was brought by its remover. */
-    boolean isKnownTo(Horizon held) {
-        return isRemoval() ? held.covers(removerClock, removerTick) : held.covers(clock, tick);
+    /** Whether the write that brought it is among these. A tombstone was brought by its remover. */
+    boolean isKnownTo(CachedCausalContext held) {
+        return isTombstone() ? held.covers(removerClock, removerTick) : held.covers(clock, tick);
     }
 
     private void readVersion() {
@@ -61,13 +61,13 @@ final class EntryScanner {
         valuesFrom = in.skip(valuesSize);
     }
 
-    private void readRemoval() {
+    private void readTombstone() {
         clock = in.fixedLong();
         tick = in.varLong();
         removerClock = in.fixedLong();
         removerTick = in.varLong();
         namesFrom = in.position();
-        Slice.skip(in);
+        EntrySlice.skip(in);
         valuesFrom = in.position();
     }
 }

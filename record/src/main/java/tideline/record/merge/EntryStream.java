@@ -5,18 +5,18 @@ import static java.util.Objects.requireNonNull;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Horizon;
+import tideline.clock.CachedCausalContext;
 
 /**
  * One pass over a {@link LargeRecord}'s entries. A version comes with its names but without its values, which are read
  * only on request. Every pass numbers the entries and their cells alike, so one pass can leave marks for another.
  */
-final class EntryStream {
+public final class EntryStream {
     /** A shorter value costs less to keep than to fetch again. */
     private static final int MAX_KEPT_VALUE_BYTES = 64;
 
     private final Iterator<EntrySource> sources;
-    private final @Nullable Horizon leftOut;
+    private final @Nullable CachedCausalContext leftOut;
     private @Nullable SourceReader in;
     private long entryEnd;
     private long number;
@@ -24,14 +24,13 @@ final class EntryStream {
     private long nextNumber;
 
     /** @param leftOut the writes whose entries are passed over */
-    EntryStream(List<EntrySource> sources, @Nullable Horizon leftOut) {
+    EntryStream(List<EntrySource> sources, @Nullable CachedCausalContext leftOut) {
         this.sources = sources.iterator();
         this.leftOut = leftOut;
     }
 
     /** Null after the last. */
-    @Nullable
-    Entry next() {
+    public @Nullable RecordEntry next() {
         while (true) {
             SourceReader reader = nextEntry();
             if (reader == null) {
@@ -40,7 +39,7 @@ final class EntryStream {
             int kind = reader.oneByte();
             number = nextNumber++;
             cellNumber = nextNumber;
-            Entry entry = kind == Removal.KIND ? readRemoval(reader) : readVersion(kind, reader);
+            RecordEntry entry = kind == Tombstone.KIND ? readTombstone(reader) : readVersion(kind, reader);
             if (leftOut == null || !entry.isKnownTo(leftOut)) {
                 return entry;
             }
@@ -53,12 +52,12 @@ final class EntryStream {
     }
 
     /** The version's next value. */
-    Slice readValue() {
+    public EntrySlice readValue() {
         cellNumber++;
         return requireNonNull(in).slice();
     }
 
-    void skipValue() {
+    public void skipValue() {
         SourceReader reader = requireNonNull(in);
         long size = Math.max(0, reader.varLong() - 1);
         reader.seek(reader.position() + size);
@@ -66,7 +65,7 @@ final class EntryStream {
     }
 
     /** Steps over the version's next value, and says where it lies. */
-    StoredCell locateValue(Version head) {
+    StoredCell locateValue(RecordVersion head) {
         SourceReader reader = requireNonNull(in);
         int size = (int) reader.varLong() - 1;
         long position = reader.position();
@@ -89,14 +88,14 @@ final class EntryStream {
         return in;
     }
 
-    private Removal readRemoval(SourceReader reader) {
-        Removal removal =
-                new Removal(reader.fixedLong(), reader.varLong(), reader.fixedLong(), reader.varLong(), reader.slice());
+    private Tombstone readTombstone(SourceReader reader) {
+        Tombstone tombstone = new Tombstone(
+                reader.fixedLong(), reader.varLong(), reader.fixedLong(), reader.varLong(), reader.slice());
         entryEnd = reader.position();
-        return removal;
+        return tombstone;
     }
 
-    private Version readVersion(int kind, SourceReader reader) {
+    private RecordVersion readVersion(int kind, SourceReader reader) {
         long stamp = reader.fixedLong();
         long clock = reader.fixedLong();
         long tick = reader.varLong();
@@ -104,9 +103,9 @@ final class EntryStream {
         long valuesSize = reader.varLong();
         byte[] names = reader.raw(namesSize);
         entryEnd = reader.position() + valuesSize;
-        for (int at = 0; at < namesSize; at = Slice.endOf(names, at)) {
+        for (int at = 0; at < namesSize; at = EntrySlice.endOf(names, at)) {
             nextNumber++;
         }
-        return new Version(kind, stamp, clock, tick, new Slice(names, 0, namesSize), Slice.NONE);
+        return new RecordVersion(kind, stamp, clock, tick, new EntrySlice(names, 0, namesSize), EntrySlice.NONE);
     }
 }

@@ -7,33 +7,33 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
-/** The cells and removals that a {@link LargeRecord} has in one field, which the {@link Reducer} can merge alone. */
-final class FieldEntries {
+/** The cells and tombstones that a {@link LargeRecord} has in one field, which the {@link EntryReducer} can merge alone. */
+public final class FieldEntries {
     private static final long OBJECT_BYTES = 160;
-    private static final int REMOVAL_BYTES = 80;
+    private static final int TOMBSTONE_BYTES = 80;
 
     /** A field that was written over and over is reduced along the way, whenever it has doubled. */
     private static final int LEAST_TO_REDUCE = 4_096;
 
-    private record StoredRemoval(Removal removal, long number) {}
+    private record StoredTombstone(Tombstone tombstone, long number) {}
 
-    private final Slice name;
-    private final RecordTombstones tombstones;
-    private final Garbage garbage;
+    private final EntrySlice name;
+    private final RecordTombstones recordWide;
+    private final GarbageMarks garbage;
     private List<StoredCell> cells = new ArrayList<>(1);
-    private List<StoredRemoval> removals = new ArrayList<>(0);
+    private List<StoredTombstone> tombstones = new ArrayList<>(0);
     private int reduceAt = LEAST_TO_REDUCE;
     private long heapBytes;
 
     /** @param garbage is told of all that reducing does away with */
-    FieldEntries(Slice name, RecordTombstones tombstones, Garbage garbage) {
+    FieldEntries(EntrySlice name, RecordTombstones recordWide, GarbageMarks garbage) {
         this.name = name;
-        this.tombstones = tombstones;
+        this.recordWide = recordWide;
         this.garbage = garbage;
         this.heapBytes = OBJECT_BYTES + name.size();
     }
 
-    Slice name() {
+    public EntrySlice name() {
         return name;
     }
 
@@ -42,7 +42,7 @@ final class FieldEntries {
     }
 
     /** Once reduced, highest stamp first. */
-    List<StoredCell> values() {
+    public List<StoredCell> values() {
         return cells.size() == 1 && cells.getFirst().hasValue()
                 ? cells
                 : cells.stream().filter(StoredCell::hasValue).toList();
@@ -53,53 +53,53 @@ final class FieldEntries {
         grow(cell.heapBytes());
     }
 
-    void add(Removal removal, long number) {
-        Removal sharingName =
-                new Removal(removal.clock(), removal.tick(), removal.removerClock(), removal.removerTick(), name);
-        removals.add(new StoredRemoval(sharingName, number));
-        grow(REMOVAL_BYTES);
+    void add(Tombstone tombstone, long number) {
+        Tombstone sharingName = new Tombstone(
+                tombstone.clock(), tombstone.tick(), tombstone.removerClock(), tombstone.removerTick(), name);
+        tombstones.add(new StoredTombstone(sharingName, number));
+        grow(TOMBSTONE_BYTES);
     }
 
     void reduce() {
-        List<Removal> aimed = new ArrayList<>(0);
-        removals.forEach(stored -> aimed.add(stored.removal()));
+        List<Tombstone> aimed = new ArrayList<>(0);
+        tombstones.forEach(stored -> aimed.add(stored.tombstone()));
         cells.forEach(cell -> addTombstoneOf(cell.head().clock(), aimed));
-        removals.forEach(stored -> addTombstoneOf(stored.removal().clock(), aimed));
+        tombstones.forEach(stored -> addTombstoneOf(stored.tombstone().clock(), aimed));
         if (aimed.isEmpty() && cells.size() <= 1) {
             return;
         }
-        Removals needed = new Removals(aimed);
+        TombstoneSet needed = new TombstoneSet(aimed);
         keepSurvivingCells(needed);
         keepOnly(needed.list());
         heapBytes = OBJECT_BYTES
                 + name.size()
                 + cells.stream().mapToLong(StoredCell::heapBytes).sum()
-                + (long) REMOVAL_BYTES * removals.size();
+                + (long) TOMBSTONE_BYTES * tombstones.size();
     }
 
     private void grow(int bytes) {
         heapBytes += bytes;
-        if (cells.size() + removals.size() >= reduceAt) {
+        if (cells.size() + tombstones.size() >= reduceAt) {
             reduce();
-            reduceAt = LEAST_TO_REDUCE + 2 * (cells.size() + removals.size());
+            reduceAt = LEAST_TO_REDUCE + 2 * (cells.size() + tombstones.size());
         }
     }
 
-    private void addTombstoneOf(long clock, List<Removal> into) {
-        if (tombstones.removalOf(clock) instanceof Removal removal) {
-            into.add(removal);
+    private void addTombstoneOf(long clock, List<Tombstone> into) {
+        if (recordWide.tombstoneOf(clock) instanceof Tombstone tombstone) {
+            into.add(tombstone);
         }
     }
 
-    private void keepSurvivingCells(Removals needed) {
+    private void keepSurvivingCells(TombstoneSet needed) {
         // Both sorts are stable, so of two copies of a cell the earlier stays, here and in every other field.
         cells.sort(Comparator.comparing(StoredCell::head));
-        List<Version> versions = new ArrayList<>(cells.size());
+        List<RecordVersion> versions = new ArrayList<>(cells.size());
         cells.forEach(cell -> versions.add(cell.asVersion(name)));
-        List<Version> survivors = Reducer.reduce(versions, needed);
+        List<RecordVersion> survivors = EntryReducer.reduce(versions, needed);
         List<StoredCell> left = new ArrayList<>(survivors.size());
         int next = 0;
-        Version previous = null;
+        RecordVersion previous = null;
         for (StoredCell cell : cells) {
             if (previous != null && previous.compareTo(cell.head()) == 0) {
                 // A later merge takes any one copy of a version for all of it, so a copy goes whole or not at all.
@@ -107,7 +107,7 @@ final class FieldEntries {
                 continue;
             }
             previous = cell.head();
-            Version rest = next < survivors.size() && survivors.get(next).compareTo(cell.head()) == 0
+            RecordVersion rest = next < survivors.size() && survivors.get(next).compareTo(cell.head()) == 0
                     ? survivors.get(next++)
                     : null;
             if (rest == null || rest.names().size() == 0) {
@@ -122,20 +122,20 @@ final class FieldEntries {
         cells = left;
     }
 
-    private void keepOnly(List<Removal> needed) {
-        if (removals.isEmpty()) {
+    private void keepOnly(List<Tombstone> needed) {
+        if (tombstones.isEmpty()) {
             return;
         }
-        Set<Removal> wanted = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<Tombstone> wanted = Collections.newSetFromMap(new IdentityHashMap<>());
         wanted.addAll(needed);
-        List<StoredRemoval> left = new ArrayList<>();
-        for (StoredRemoval stored : removals) {
-            if (wanted.contains(stored.removal())) {
+        List<StoredTombstone> left = new ArrayList<>();
+        for (StoredTombstone stored : tombstones) {
+            if (wanted.contains(stored.tombstone())) {
                 left.add(stored);
             } else {
                 garbage.drop(stored.number());
             }
         }
-        removals = left;
+        tombstones = left;
     }
 }

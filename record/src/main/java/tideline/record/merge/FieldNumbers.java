@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
  * Numbers one record's field names from 0, in the order met. A contended record has thousands of versions but few lists
  * of names, so a list that was met lately costs one comparison, and no name of it is looked up again.
  */
-final class FieldNumbers {
+public final class FieldNumbers {
     /** Most records have a few fields, and hashing a name costs several comparisons. */
     private static final int MAX_SEARCHED = 12;
 
     private static final int RECENT_LISTS = 4;
 
-    private final List<Slice> names = new ArrayList<>();
-    private @Nullable Map<Slice, Integer> index;
-    private final @Nullable Slice[] recentLists = new Slice[RECENT_LISTS];
+    private final List<EntrySlice> names = new ArrayList<>();
+    private @Nullable Map<EntrySlice, Integer> index;
+    private final @Nullable EntrySlice[] recentLists = new EntrySlice[RECENT_LISTS];
     private final int[][] recentNumbers = new int[RECENT_LISTS][];
     private int nextRecent;
 
@@ -27,11 +27,11 @@ final class FieldNumbers {
         return names.size();
     }
 
-    Slice name(int number) {
+    public EntrySlice name(int number) {
         return names.get(number);
     }
 
-    int numberOf(Slice name) {
+    int numberOf(EntrySlice name) {
         int known = index == null ? names.indexOf(name) : index.getOrDefault(name, -1);
         if (known >= 0) {
             return known;
@@ -47,7 +47,7 @@ final class FieldNumbers {
     }
 
     /** Of a version's names, in order. Not a copy. */
-    int[] numbersOf(Slice list) {
+    public int[] numbersOf(EntrySlice list) {
         for (int i = 0; i < RECENT_LISTS; i++) {
             if (list.equals(recentLists[i])) {
                 return recentNumbers[i];
@@ -56,11 +56,11 @@ final class FieldNumbers {
         int[] numbers = new int[Math.min(list.size(), MAX_SEARCHED)];
         int count = 0;
         for (int from = list.from(), to; from < list.to(); from = to) {
-            to = Slice.endOf(list.bytes(), from);
+            to = EntrySlice.endOf(list.bytes(), from);
             if (count == numbers.length) {
                 numbers = Arrays.copyOf(numbers, 2 * count);
             }
-            numbers[count++] = numberOf(new Slice(list.bytes(), from, to));
+            numbers[count++] = numberOf(new EntrySlice(list.bytes(), from, to));
         }
         numbers = Arrays.copyOf(numbers, count);
         recentLists[nextRecent] = list;

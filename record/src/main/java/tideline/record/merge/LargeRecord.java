@@ -3,11 +3,11 @@ package tideline.record.merge;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import tideline.budget.HeapShare;
-import tideline.clock.Horizon;
+import tideline.base.budget.HeapShare;
+import tideline.base.budget.Thresholds;
+import tideline.clock.CachedCausalContext;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.record.Thresholds;
 
 /**
  * A record whose entries are too many to merge on the heap. Patches can make one larger than any memory, so it is only
@@ -24,7 +24,7 @@ public final class LargeRecord implements StoredRecord {
     private static final int QUICK_PASSES = 4;
 
     private final List<EntrySource> sources;
-    private final @Nullable Horizon leftOut;
+    private final @Nullable CachedCausalContext leftOut;
     private final long windowBytes;
     private final LongSupplier wideWindowBytes;
     private @Nullable RecordTombstones tombstones;
@@ -43,7 +43,10 @@ public final class LargeRecord implements StoredRecord {
     }
 
     private LargeRecord(
-            List<EntrySource> sources, @Nullable Horizon leftOut, long windowBytes, LongSupplier wideWindowBytes) {
+            List<EntrySource> sources,
+            @Nullable CachedCausalContext leftOut,
+            long windowBytes,
+            LongSupplier wideWindowBytes) {
         this.wideWindowBytes = wideWindowBytes;
         this.sources = sources;
         this.leftOut = leftOut;
@@ -66,7 +69,7 @@ public final class LargeRecord implements StoredRecord {
     }
 
     @Override
-    public boolean isWithin(Horizon writes) {
+    public boolean isWithin(CachedCausalContext writes) {
         return new EntryStream(sources, writes).next() == null;
     }
 
@@ -81,42 +84,42 @@ public final class LargeRecord implements StoredRecord {
     }
 
     /** Free of all garbage, in a time that grows with the square of the number of windows. */
-    public Reduction reduce() {
-        return new Reduction(this, Integer.MAX_VALUE, null);
+    public StreamedReduction reduce() {
+        return new StreamedReduction(this, Integer.MAX_VALUE, null);
     }
 
-    /** As {@link #reduce}, and without the removals that some writes made: see {@link Entries#reclaim}. */
-    public Reduction reclaim(Horizon removers) {
-        return new Reduction(this, Integer.MAX_VALUE, removers);
+    /** As {@link #reduce}, and without the tombstones that some writes made: see {@link Entries#reclaim}. */
+    public StreamedReduction reclaim(CachedCausalContext removers) {
+        return new StreamedReduction(this, Integer.MAX_VALUE, removers);
     }
 
-    /** Of the removals that some writes made. Takes one pass. */
-    public long removalBytes(Horizon removers) {
+    /** Of the tombstones that some writes made. Takes one pass. */
+    public long tombstoneBytes(CachedCausalContext removers) {
         long bytes = 0;
         EntryStream entries = entries();
-        for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
-            if (entry instanceof Removal removal && removal.isKnownTo(removers)) {
-                bytes += Removal.LEAST_BYTES + removal.field().size();
+        for (RecordEntry entry = entries.next(); entry != null; entry = entries.next()) {
+            if (entry instanceof Tombstone tombstone && tombstone.isKnownTo(removers)) {
+                bytes += Tombstone.LEAST_BYTES + tombstone.field().size();
             }
         }
         return bytes;
     }
 
     /** In a few passes, which leave garbage only in a record of very many fields. */
-    public Reduction reduceQuickly() {
-        return new Reduction(this, QUICK_PASSES, null);
+    public StreamedReduction reduceQuickly() {
+        return new StreamedReduction(this, QUICK_PASSES, null);
     }
 
     /** As {@link #reduceQuickly}, for the part that a replica needs if it already holds some writes. */
-    public Reduction reduceLacking(Horizon held) {
+    public StreamedReduction reduceLacking(CachedCausalContext held) {
         return new LargeRecord(sources, held, windowBytes, wideWindowBytes).reduceQuickly();
     }
 
-    EntryStream entries() {
+    public EntryStream entries() {
         return new EntryStream(sources, leftOut);
     }
 
-    RecordTombstones tombstones() {
+    public RecordTombstones tombstones() {
         if (tombstones == null) {
             tombstones = new RecordTombstones(entries());
         }

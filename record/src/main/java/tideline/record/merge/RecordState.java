@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.clock.Coverage;
-import tideline.clock.Horizon;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
+import tideline.clock.CausalContext;
 import tideline.clock.LongTable;
 import tideline.clock.Tag;
 import tideline.record.Field;
@@ -47,30 +47,30 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     }
 
     /** The part that a replica which holds these writes still needs, to know all that this state does. */
-    public RecordState lacking(Coverage held) {
+    public RecordState lacking(CausalContext held) {
         ByteWriter out = new ByteWriter();
-        Entries.appendLacking(bytes, 0, bytes.length, new Horizon(held), out);
+        Entries.appendLacking(bytes, 0, bytes.length, new CachedCausalContext(held), out);
         return new RecordState(out.toBytes());
     }
 
-    /** The same record without the removals that some writes made, given that this is all there is of it. */
-    public RecordState reclaiming(Coverage removers) {
+    /** The same record without the tombstones that some writes made, given that this is all there is of it. */
+    public RecordState reclaiming(CausalContext removers) {
         ByteWriter out = new ByteWriter();
-        Entries.reclaim(bytes, 0, bytes.length, new Horizon(removers), out);
+        Entries.reclaim(bytes, 0, bytes.length, new CachedCausalContext(removers), out);
         return new RecordState(out.toBytes());
     }
 
     @Override
     public @Nullable Merged visible(Key key) {
-        Version newest = null;
+        RecordVersion newest = null;
         FieldNumbers fields = new FieldNumbers();
         List<@Nullable Shown> shown = new ArrayList<>();
-        for (Version version : survivors()) {
+        for (RecordVersion version : survivors()) {
             Tag tag = version.tag();
-            Slice values = version.values();
+            EntrySlice values = version.values();
             int from = values.from();
             for (int field : fields.numbersOf(version.names())) {
-                Slice value = new Slice(values.bytes(), from, Slice.endOf(values.bytes(), from));
+                EntrySlice value = new EntrySlice(values.bytes(), from, EntrySlice.endOf(values.bytes(), from));
                 from = value.to();
                 if (field == shown.size()) {
                     shown.add(null);
@@ -92,7 +92,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
 
     private record Shown(Field field, List<Conflict> losers) {}
 
-    private static Merged merged(Key key, Version newest, List<@Nullable Shown> byNumber) {
+    private static Merged merged(Key key, RecordVersion newest, List<@Nullable Shown> byNumber) {
         List<Shown> shown = new ArrayList<>(byNumber.size());
         for (Shown each : byNumber) {
             if (each != null) {
@@ -110,7 +110,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     }
 
     @Override
-    public boolean isWithin(Horizon writes) {
+    public boolean isWithin(CachedCausalContext writes) {
         for (EntryScanner entry = new EntryScanner(bytes, 0, bytes.length); entry.next(); ) {
             if (!entry.isKnownTo(writes)) {
                 return false;
@@ -127,9 +127,9 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     /** Whether one clock's writes brought all of it. */
     public boolean isAllBy(long clock) {
         for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
-            long author = switch (Entry.read(bytes, in)) {
-                case Version version -> version.clock();
-                case Removal removal -> removal.removerClock();
+            long author = switch (RecordEntry.read(bytes, in)) {
+                case RecordVersion version -> version.clock();
+                case Tombstone tombstone -> tombstone.removerClock();
             };
             if (author != clock) {
                 return false;
@@ -143,46 +143,49 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     }
 
     /** What is left of each write, highest stamp first. */
-    List<Version> survivors() {
-        List<Version> versions = new ArrayList<>();
-        // A contended record has thousands of removals and few values, so removals are passed over unless they matter.
-        int firstRemoval = bytes.length;
+    public List<RecordVersion> survivors() {
+        List<RecordVersion> versions = new ArrayList<>();
+        // A contended record has thousands of tombstones and few values, so tombstones are passed over unless they
+        // matter.
+        int firstTombstone = bytes.length;
         for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
             int kind = in.oneByte();
-            if (kind == Removal.KIND) {
-                firstRemoval = Math.min(firstRemoval, in.position() - 1);
+            if (kind == Tombstone.KIND) {
+                firstTombstone = Math.min(firstTombstone, in.position() - 1);
                 in.fixedLong();
                 in.varLong();
-                Removal.skipRest(in);
+                Tombstone.skipRest(in);
             } else {
-                versions.add(Version.read(kind, bytes, in));
+                versions.add(RecordVersion.read(kind, bytes, in));
             }
         }
-        return Reducer.reduce(
+        return EntryReducer.reduce(
                 versions,
-                firstRemoval == bytes.length ? new Removals(List.of()) : removalsAimedAt(versions, firstRemoval));
+                firstTombstone == bytes.length
+                        ? new TombstoneSet(List.of())
+                        : tombstonesAimedAt(versions, firstTombstone));
     }
 
-    private Removals removalsAimedAt(List<Version> versions, int from) {
+    private TombstoneSet tombstonesAimedAt(List<RecordVersion> versions, int from) {
         // Counted down from the top, as the table keeps the highest of the values that it is given.
         LongTable oldestTicks = new LongTable(versions.size());
         versions.forEach(version -> oldestTicks.raise(version.clock(), Long.MAX_VALUE - version.tick()));
-        List<Removal> removals = new ArrayList<>();
+        List<Tombstone> tombstones = new ArrayList<>();
         for (ByteReader in = new ByteReader(bytes, from, bytes.length - from); in.remaining() > 0; ) {
             int kind = in.oneByte();
-            if (kind != Removal.KIND) {
-                Version.read(kind, bytes, in);
+            if (kind != Tombstone.KIND) {
+                RecordVersion.read(kind, bytes, in);
                 continue;
             }
             long clock = in.fixedLong();
             long tick = in.varLong();
             if (tick >= Long.MAX_VALUE - oldestTicks.get(clock)) {
-                removals.add(Removal.readRest(clock, tick, bytes, in));
+                tombstones.add(Tombstone.readRest(clock, tick, bytes, in));
             } else {
-                Removal.skipRest(in);
+                Tombstone.skipRest(in);
             }
         }
-        return new Removals(removals);
+        return new TombstoneSet(tombstones);
     }
 
     @Override

@@ -7,36 +7,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a {@link LargeRecord} that act on every field: its newest {@code latest} put or delete, and for each
- * clock the furthest removal from all fields. Given these, each field can be merged without looking at any other.
+ * clock the furthest tombstone from all fields. Given these, each field can be merged without looking at any other.
  */
-final class RecordTombstones {
-    private final Map<Long, Removal> removals = new HashMap<>();
-    private @Nullable Version newestWhole;
+public final class RecordTombstones {
+    private final Map<Long, Tombstone> tombstones = new HashMap<>();
+    private @Nullable RecordVersion newestWhole;
 
     RecordTombstones(EntryStream entries) {
-        for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
-            if (entry instanceof Removal removal && removal.field().isNone()) {
-                removals.merge(removal.clock(), removal, (one, other) -> one.compareTo(other) <= 0 ? one : other);
-            } else if (entry instanceof Version version && version.kind() == Version.LATEST_WHOLE && !hide(version)) {
-                newestWhole = version.with(Slice.NONE, Slice.NONE);
+        for (RecordEntry entry = entries.next(); entry != null; entry = entries.next()) {
+            if (entry instanceof Tombstone tombstone && tombstone.field().isNone()) {
+                tombstones.merge(tombstone.clock(), tombstone, (one, other) -> one.compareTo(other) <= 0 ? one : other);
+            } else if (entry instanceof RecordVersion version
+                    && version.kind() == RecordVersion.LATEST_WHOLE
+                    && !hide(version)) {
+                newestWhole = version.with(EntrySlice.NONE, EntrySlice.NONE);
             }
         }
     }
 
     /** Whether nothing is left of a version. */
-    boolean hide(Version version) {
+    public boolean hide(RecordVersion version) {
         return (newestWhole != null && version.compareTo(newestWhole) > 0)
-                || (version.kind() == Version.KEEP
-                        && removalOf(version.clock()) instanceof Removal removal
-                        && removal.tick() >= version.tick());
+                || (version.kind() == RecordVersion.KEEP
+                        && tombstoneOf(version.clock()) instanceof Tombstone tombstone
+                        && tombstone.tick() >= version.tick());
     }
 
     @Nullable
-    Removal removalOf(long clock) {
-        return removals.isEmpty() ? null : removals.get(clock);
+    Tombstone tombstoneOf(long clock) {
+        return tombstones.isEmpty() ? null : tombstones.get(clock);
     }
 
-    Collection<Removal> removals() {
-        return removals.values();
+    Collection<Tombstone> tombstones() {
+        return tombstones.values();
     }
 }

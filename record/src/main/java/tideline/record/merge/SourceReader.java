@@ -1,7 +1,7 @@
 package tideline.record.merge;
 
 import java.nio.ByteBuffer;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 
 /** Reads an {@link EntrySource} from any position, and never fetches a stretch that it skips. */
 final class SourceReader {
@@ -68,14 +68,14 @@ final class SourceReader {
     }
 
     /** Reads a name or a value. */
-    Slice slice() {
+    EntrySlice slice() {
         long sizePlusOne = varLong();
         if (sizePlusOne == 0) {
-            return Slice.NONE;
+            return EntrySlice.NONE;
         }
         ByteWriter out = new ByteWriter((int) sizePlusOne + 10);
-        Slice.write(raw((int) sizePlusOne - 1), out);
-        return new Slice(out.buffer(), 0, out.size());
+        EntrySlice.write(raw((int) sizePlusOne - 1), out);
+        return new EntrySlice(out.buffer(), 0, out.size());
     }
 
     private ByteBuffer available() {

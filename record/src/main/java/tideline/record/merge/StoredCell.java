@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param size of the value, or -1 for none
  * @param kept the value itself, if it is short
  */
-record StoredCell(
-        Version head,
+public record StoredCell(
+        RecordVersion head,
         long versionNumber,
         long number,
         EntrySource source,
@@ -29,8 +29,8 @@ record StoredCell(
     }
 
     /** A version of this cell alone. The merge rules ask only whether it has a value, so any will do. */
-    Version asVersion(Slice name) {
-        return head.with(name, hasValue() ? Entries.EXISTS : Slice.NONE);
+    RecordVersion asVersion(EntrySlice name) {
+        return head.with(name, hasValue() ? Entries.EXISTS : EntrySlice.NONE);
     }
 
     int heapBytes() {

@@ -1,7 +1,7 @@
 package tideline.record.merge;
 
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Horizon;
+import tideline.clock.CachedCausalContext;
 import tideline.record.Key;
 import tideline.record.Merged;
 
@@ -12,7 +12,7 @@ public sealed interface StoredRecord permits RecordState, LargeRecord {
     Merged visible(Key key);
 
     /** Whether every entry came from these writes. If any other write to the record is held, it has changed nothing. */
-    boolean isWithin(Horizon writes);
+    boolean isWithin(CachedCausalContext writes);
 
     /** Fetches every byte of the entries, so that the store checks them. Returns how many there are. */
     long readThrough();

@@ -44,12 +44,12 @@ final class StreamedValues<T> implements Iterator<T> {
      * left, however much garbage lies around them, it remembers where their values are, and no other sweep is needed.
      */
     static @Nullable Merged merge(LargeRecord record, Key key) {
-        Version newest = null;
+        RecordVersion newest = null;
         long fields = 0;
         long conflicts = 0;
         List<FieldEntries> remembered = new ArrayList<>();
         long roomBytes = Math.min(MAX_REMEMBERED_BYTES, record.windowBytes());
-        FieldSweep sweep = new FieldSweep(record, _ -> true, Garbage.IGNORED);
+        SortedFieldScan sweep = new SortedFieldScan(record, _ -> true, GarbageMarks.IGNORED);
         for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
             List<StoredCell> values = field.values();
             for (StoredCell value : values) {
@@ -69,7 +69,7 @@ final class StreamedValues<T> implements Iterator<T> {
         }
         Supplier<Supplier<@Nullable FieldEntries>> passes = roomBytes >= 0
                 ? () -> new ArrayDeque<>(remembered)::poll
-                : () -> new FieldSweep(record, name -> !name.isNone(), Garbage.IGNORED)::next;
+                : () -> new SortedFieldScan(record, name -> !name.isNone(), GarbageMarks.IGNORED)::next;
         return new Merged(
                 key,
                 newest.tag(),

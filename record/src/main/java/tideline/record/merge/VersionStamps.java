@@ -7,16 +7,16 @@ package tideline.record.merge;
  * @param newestKeep the highest stamp of a {@code keep} version, or -1
  * @param oldestLatest the lowest stamp of a {@code latest} version, or the highest long
  */
-public record VersionStamps(int versions, long newestKeep, long oldestLatest, boolean hasRemovals) {
+public record VersionStamps(int versions, long newestKeep, long oldestLatest, boolean hasTombstones) {
     public static VersionStamps of(byte[] bytes, int offset, int length) {
         int versions = 0;
         long newestKeep = -1;
         long oldestLatest = Long.MAX_VALUE;
-        boolean hasRemovals = false;
+        boolean hasTombstones = false;
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
-            if (entry.isRemoval()) {
-                hasRemovals = true;
-            } else if (entry.kind == Version.KEEP) {
+            if (entry.isTombstone()) {
+                hasTombstones = true;
+            } else if (entry.kind == RecordVersion.KEEP) {
                 versions++;
                 newestKeep = Math.max(newestKeep, entry.stamp);
             } else {
@@ -24,7 +24,7 @@ public record VersionStamps(int versions, long newestKeep, long oldestLatest, bo
                 oldestLatest = Math.min(oldestLatest, entry.stamp);
             }
         }
-        return new VersionStamps(versions, newestKeep, oldestLatest, hasRemovals);
+        return new VersionStamps(versions, newestKeep, oldestLatest, hasTombstones);
     }
 
     /** Given that these are all of a record's entries. */

@@ -6,10 +6,10 @@ import java.util.NavigableSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 
 /**
- * Guesses, from a sample of a record's names, where each window of a {@link FieldSweep} will end. Without that, a pass
+ * Guesses, from a sample of a record's names, where each window of a {@link SortedFieldScan} will end. Without that, a pass
  * takes in names only to push them out again for lower ones, which is most of its cost. A bad guess costs only time.
  */
 final class WindowPlan {
@@ -24,31 +24,31 @@ final class WindowPlan {
     private WindowPlan() {}
 
     /** Takes one pass. */
-    static NavigableSet<Slice> ceilings(LargeRecord record, Predicate<Slice> isWanted, long cellsPerWindow) {
-        List<Slice> sample = new ArrayList<>();
+    static NavigableSet<EntrySlice> ceilings(LargeRecord record, Predicate<EntrySlice> isWanted, long cellsPerWindow) {
+        List<EntrySlice> sample = new ArrayList<>();
         var random = new SplittableRandom(0);
         EntryStream entries = record.entries();
-        for (Entry entry = entries.next(); entry != null && sample.size() < MAX_SAMPLES; entry = entries.next()) {
-            if (entry instanceof Version version && !record.tombstones().hide(version)) {
-                for (Slice name : version.names().parts()) {
+        for (RecordEntry entry = entries.next(); entry != null && sample.size() < MAX_SAMPLES; entry = entries.next()) {
+            if (entry instanceof RecordVersion version && !record.tombstones().hide(version)) {
+                for (EntrySlice name : version.names().parts()) {
                     if (random.nextLong(cellsPerWindow) < SAMPLES_PER_WINDOW && !name.isNone() && isWanted.test(name)) {
                         sample.add(startOf(name));
                     }
                 }
             }
         }
-        sample.sort(Slice::compareAsText);
-        NavigableSet<Slice> ceilings = new TreeSet<>(Slice::compareAsText);
+        sample.sort(EntrySlice::compareAsText);
+        NavigableSet<EntrySlice> ceilings = new TreeSet<>(EntrySlice::compareAsText);
         for (int i = PLANNED_SAMPLES_PER_WINDOW; i < sample.size(); i += PLANNED_SAMPLES_PER_WINDOW) {
             ceilings.add(sample.get(i));
         }
         return ceilings;
     }
 
-    private static Slice startOf(Slice name) {
+    private static EntrySlice startOf(EntrySlice name) {
         int length = Math.min(name.contentSize(), MAX_SAMPLE_BYTES);
-        var out = new ByteWriter(Slice.sizeOf(length));
-        Slice.write(name.bytes(), name.contentFrom(), length, out);
-        return new Slice(out.buffer(), 0, out.size());
+        var out = new ByteWriter(EntrySlice.sizeOf(length));
+        EntrySlice.write(name.bytes(), name.contentFrom(), length, out);
+        return new EntrySlice(out.buffer(), 0, out.size());
     }
 }

@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
-import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -81,8 +81,8 @@ class BlocksTest {
 
     @Test
     void aWriteThatNoReaderWouldTakeIsNeverEncoded() {
-        List<Replaced> vast = List.of(
-                new Replaced(new Tag(1, 1), names(0, Names.MAX_LISTED + 1).toList(), false));
+        List<Replaced> vast = List.of(new Replaced(
+                new Tag(1, 1), names(0, FieldNameLists.MAX_LISTED + 1).toList(), false));
         Write write = new Write(new Tag(CLOCK, 1), 1, Op.PUT, Merge.KEEP, KEY, List.of(), vast);
         assertThrows(MalformedException.class, () -> Blocks.encode(List.of(write), lineage));
     }
@@ -97,7 +97,7 @@ class BlocksTest {
                 .toList();
         assertEquals(
                 List.of(lineage.require(CLOCK), child),
-                Block.parse(Blocks.join(parts).getFirst().bytes()).spans().openings());
+                Block.parse(Blocks.join(parts).getFirst().bytes()).ranges().openings());
     }
 
     @Test
@@ -113,7 +113,7 @@ class BlocksTest {
                 put(1, List.of(Field.of("a", "01"))),
                 put(1, List.of(Field.of("a", "[1,\n2]"))),
                 put(1, List.of(Field.of("a", ""))),
-                put(1, List.of(Field.removal("a"))),
+                put(1, List.of(Field.tombstone("a"))),
                 put(1, List.of(Field.of("\ud800", "1"))),
                 put(1, List.of(Field.of("a", "1"), Field.of("a", "2"))),
                 new Write(tag, -1, Op.PUT, Merge.KEEP, KEY, one, List.of()),

@@ -16,18 +16,20 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import tideline.clock.ByteWriter;
-import tideline.clock.MalformedException;
-import tideline.clock.Spans;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.TickRanges;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.column.BitPacker;
+import tideline.record.column.ValueSyntax;
 
 /** A peer can put a good checksum on anything. Set JAZZER_FUZZ=1 to search; otherwise only the seeds are run. */
 class HostileBlockTest {
-    private static final Spans FULL_BLOCK =
-            new Spans(new long[] {1}, new long[] {2}, new long[] {1 + Block.MAX_WRITES}, List.of());
+    private static final TickRanges FULL_BLOCK =
+            new TickRanges(new long[] {1}, new long[] {2}, new long[] {1 + Block.MAX_WRITES}, List.of());
 
     /** Without their checksums. The small ones are not compressed, which lets a fuzzer reach their literals. */
     static Stream<byte[]> seeds() {
@@ -85,7 +87,7 @@ class HostileBlockTest {
     void aWideShapeCannotBeMultipliedByItsRows() {
         List<String> names = IntStream.range(0, 10_000).mapToObj(i -> "f" + i).toList();
         ByteWriter literals = new ByteWriter().varLong(1);
-        new Shape("c", Op.PUT, Merge.KEEP, names).writeTo(new Names.Writer(literals));
+        new WriteShape("c", Op.PUT, Merge.KEEP, names).writeTo(new FieldNameLists.Writer(literals));
         assertRefusedWithin(8 << 20, Block.MAX_BYTES, body -> {
             body.out.varLong(literals.size()).varLong(0);
             body.bytes(literals.buffer(), literals.size());
@@ -93,9 +95,9 @@ class HostileBlockTest {
         });
     }
 
-    private static void assertRefusedWithin(long allocatedBytes, int rawBytes, Consumer<Packer> writeBody) {
-        try (Packer packer = new Packer(new ByteWriter())) {
-            new Header(rawBytes, 0, FULL_BLOCK).writeTo(packer);
+    private static void assertRefusedWithin(long allocatedBytes, int rawBytes, Consumer<BitPacker> writeBody) {
+        try (BitPacker packer = new BitPacker(new ByteWriter())) {
+            new BlockHeader(rawBytes, 0, FULL_BLOCK).writeTo(packer);
             writeBody.accept(packer);
             Block bomb = Block.parse(withChecksum(packer.out.toBytes()));
             assertThrows(MalformedException.class, bomb::verify);
@@ -116,10 +118,10 @@ class HostileBlockTest {
         } catch (MalformedException _) {
             return;
         }
-        assertLegal(block.batch());
+        assertLegal(block.decoded());
         RandomWrites other = new RandomWrites(-2);
         List<Write> more = other.next(1);
-        if (block.spans().indexOf(more.getFirst().tag().clock()) < 0) {
+        if (block.ranges().indexOf(more.getFirst().tag().clock()) < 0) {
             List<Block> joined = Blocks.join(
                     List.of(block, Blocks.encode(more, other.lineage).getFirst()));
             joined.forEach(Block::verify);
@@ -130,14 +132,14 @@ class HostileBlockTest {
     }
 
     /** A reader proves most values legal without looking at them, so this looks. */
-    private static void assertLegal(Batch batch) {
-        for (int row = 0; row < batch.size(); row++) {
-            assertTrue(Syntax.isUtf8(batch.text(), batch.idOffset(row), batch.idLength(row)));
-            for (Field field : batch.write(row).fields()) {
+    private static void assertLegal(DecodedBlock decoded) {
+        for (int row = 0; row < decoded.size(); row++) {
+            assertTrue(ValueSyntax.isUtf8(decoded.text(), decoded.idOffset(row), decoded.idLength(row)));
+            for (Field field : decoded.write(row).fields()) {
                 assertTrue(
                         field.json() instanceof byte[] json
-                                ? Syntax.isJson(json, 0, json.length)
-                                : batch.shape(row).op() == Op.PATCH,
+                                ? ValueSyntax.isJson(json, 0, json.length)
+                                : decoded.shape(row).op() == Op.PATCH,
                         field::toString);
             }
         }

@@ -23,7 +23,7 @@ import tideline.record.Write;
  * Legal writes, as awkward as they come. The seed also picks a style for each field and for the ids, mostly kept to,
  * so that a codec meets both the regularities that it looks for and the exceptions that spoil them.
  */
-final class RandomWrites {
+public final class RandomWrites {
     private static final List<String> NAMES = List.of("a", "wear", "", "näme", "\"q\"", "😀", "x1", "note", "at");
     private static final List<String> WORDS = List.of("rail", "bolt", "", "ünï", "a\\\"b", "😀", "7", "x\\u00e9", "up");
     private static final int VALUE_STYLES = 19;
@@ -47,7 +47,7 @@ final class RandomWrites {
         long counter;
     }
 
-    RandomWrites(long seed) {
+    public RandomWrites(long seed) {
         random = new Random(seed);
         writers = new Writer[1 + random.nextInt(1 << random.nextInt(10))];
         for (int i = 0; i < writers.length; i++) {
@@ -69,7 +69,7 @@ final class RandomWrites {
     }
 
     /** Values for one field. */
-    List<String> column(int count) {
+    public List<String> column(int count) {
         return Stream.generate(() -> value(style(valueStyles[0], VALUE_STYLES), writers[0]))
                 .limit(count)
                 .toList();
@@ -83,7 +83,7 @@ final class RandomWrites {
         for (String name : op == Op.DELETE ? List.<String>of() : someNames()) {
             int style = style(valueStyles[NAMES.indexOf(name)], VALUE_STYLES);
             boolean removed = op == Op.PATCH && random.nextDouble() < surprise / 2;
-            fields.add(removed ? Field.removal(name) : Field.of(name, value(style, writer)));
+            fields.add(removed ? Field.tombstone(name) : Field.of(name, value(style, writer)));
         }
         Key key = new Key(pick(List.of("assets", "assets", "d_2")), id(writer));
         List<Replaced> replaced =

@@ -9,10 +9,10 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
-import tideline.clock.Spans;
+import tideline.clock.TickRanges;
 import tideline.record.Write;
 
 class RoundTripTest {
@@ -37,7 +37,7 @@ class RoundTripTest {
         RandomWrites source = new RandomWrites(seed);
         List<Write> writes = source.next(count);
         Random random = new Random(seed);
-        Coverage held = new Coverage(source.lineage, ClockMap.EMPTY);
+        CausalContext held = new CausalContext(source.lineage, ClockMap.EMPTY);
         random.ints(random.nextInt(20), 0, count)
                 .forEach(i -> held.add(writes.get(i).tag()));
         List<Write> missing =
@@ -62,9 +62,9 @@ class RoundTripTest {
             Block block = Block.parse(sent.bytes());
             block.verify();
             List<Write> writes = block.writes();
-            Spans spans = Spans.of(writes.stream().map(Write::tag).toList(), lineage::require);
-            assertEquals(spans, block.spans());
-            assertEquals(spans, sent.spans());
+            TickRanges ranges = TickRanges.of(writes.stream().map(Write::tag).toList(), lineage::require);
+            assertEquals(ranges, block.ranges());
+            assertEquals(ranges, sent.ranges());
             assertEquals(writes.stream().mapToLong(Write::stamp).max().orElseThrow(), block.highestStamp());
             found.addAll(writes);
         }

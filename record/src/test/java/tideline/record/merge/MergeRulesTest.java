@@ -23,6 +23,7 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
+import tideline.record.origin.WritePreparer;
 
 /** The rules by example. The store's tests hold them against a reference model, over random histories. */
 class MergeRulesTest {
@@ -169,9 +170,9 @@ class MergeRulesTest {
                     .filter(field -> !field.isEmpty())
                     .map(field -> field.split("=", -1))
                     .forEach(parts ->
-                            fields.add(parts.length == 1 ? Field.removal(parts[0]) : Field.of(parts[0], parts[1])));
+                            fields.add(parts.length == 1 ? Field.tombstone(parts[0]) : Field.of(parts[0], parts[1])));
             last = new Tag(last.clock(), last.tick() + 1);
-            Write write = new Origin(lineage, name, _ -> state)
+            Write write = new WritePreparer(lineage, name, _ -> state)
                     .prepare(
                             List.of(new Edit(op, merge, KEY, fields, List.of(resolves))),
                             last,

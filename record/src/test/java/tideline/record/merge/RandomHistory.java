@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.CachedCausalContext;
+import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
-import tideline.clock.Horizon;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -19,19 +19,20 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.origin.WritePreparer;
 
 /** A few replicas write one record, restart, reclaim, and catch up by deltas and by both kinds of snapshot. */
-final class RandomHistory {
-    static final int REPLICAS = 4;
+public final class RandomHistory {
+    public static final int REPLICAS = 4;
 
     private static final Key KEY = new Key("c", "k");
 
-    interface Watcher {
+    public interface Watcher {
         /**
          * @param known what the replica held before this step
          * @param whole what it shows after it, or null
          */
-        void step(int replica, byte[] entries, Horizon known, Merged whole);
+        void step(int replica, byte[] entries, CachedCausalContext known, Merged whole);
     }
 
     /** A trimmed snapshot, which is installed some time after it was made. */
@@ -45,14 +46,14 @@ final class RandomHistory {
     private final double shareOfLatest;
     private int clocks;
 
-    RandomHistory(Random random, Watcher watcher) {
+    public RandomHistory(Random random, Watcher watcher) {
         this.random = random;
         this.watcher = watcher;
         replicas = IntStream.range(0, REPLICAS).mapToObj(Replica::new).toList();
         shareOfLatest = random.nextInt(3) * 0.25;
     }
 
-    void run(int steps) {
+    public void run(int steps) {
         for (int step = 0; step < steps; step++) {
             Replica replica = replicas.get(random.nextInt(REPLICAS));
             Replica source = replicas.get(random.nextInt(REPLICAS));
@@ -89,7 +90,7 @@ final class RandomHistory {
 
         void write() {
             long wallMillis = 1_700_000_000_000L + writes.size() + random.nextInt(30);
-            Write write = new Origin(lineage, "w" + number, _ -> state)
+            Write write = new WritePreparer(lineage, "w" + number, _ -> state)
                     .prepare(List.of(anyEdit()), next, highestStamp, wallMillis)
                     .getFirst();
             writes.add(write);
@@ -99,8 +100,8 @@ final class RandomHistory {
 
         /** The first few of the writes that it lacks, as one step. */
         void takeDelta(Replica source) {
-            Coverage mine = coverage(held);
-            Coverage theirs = coverage(source.held);
+            CausalContext mine = coverage(held);
+            CausalContext theirs = coverage(source.held);
             apply(writes.stream()
                     .filter(write -> theirs.covers(write.tag()) && !mine.covers(write.tag()))
                     .limit(random.nextInt(1, 12))
@@ -119,7 +120,8 @@ final class RandomHistory {
             ByteWriter entries = new ByteWriter().raw(lacking);
             var merged = new RecordState(
                     new ByteWriter().raw(state.bytes()).raw(lacking).toBytes());
-            LostRemovals.find(merged, source.state, new Horizon(coverage(source.reclaimed)), entries::raw);
+            ImpliedTombstones.find(
+                    merged, source.state, new CachedCausalContext(coverage(source.reclaimed)), entries::raw);
             step(entries.toBytes(), source.held, source.highestStamp);
             reclaimed = reclaimed.join(source.reclaimed, lineage);
         }
@@ -145,7 +147,7 @@ final class RandomHistory {
             List<Field> fields = Stream.of("a", "b", "c")
                     .filter(_ -> op != Op.DELETE && random.nextBoolean())
                     .map(name -> op == Op.PATCH && random.nextInt(5) == 0
-                            ? Field.removal(name)
+                            ? Field.tombstone(name)
                             : Field.of(name, "" + writes.size()))
                     .toList();
             boolean resolves = merge == Merge.KEEP && op != Op.DELETE && random.nextInt(4) == 0;
@@ -169,7 +171,7 @@ final class RandomHistory {
         }
 
         private void step(byte[] entries, ClockMap map, long stamp) {
-            Horizon known = new Horizon(coverage(held));
+            CachedCausalContext known = new CachedCausalContext(coverage(held));
             state = state.merge(new RecordState(entries));
             held = held.join(map, lineage);
             highestStamp = Math.max(highestStamp, stamp);
@@ -177,7 +179,7 @@ final class RandomHistory {
         }
     }
 
-    private Coverage coverage(ClockMap map) {
-        return new Coverage(lineage, map);
+    private CausalContext coverage(ClockMap map) {
+        return new CausalContext(lineage, map);
     }
 }

@@ -1,7 +1,7 @@
 package tideline.server.backup;
 
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.log.UnknownFormatException;

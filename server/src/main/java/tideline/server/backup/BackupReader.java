@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
+import tideline.base.bytes.ByteReader;
 
 /** Reads what a {@link BackupWriter} wrote. */
 public final class BackupReader {

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32;
-import tideline.clock.ByteWriter;
-import tideline.store.SnapshotChunk;
-import tideline.store.SnapshotReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotReader;
 
 /**
  * A backup is a full snapshot, the same that an empty replica would be sent, so it does not depend on how the store

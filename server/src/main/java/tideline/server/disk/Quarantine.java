@@ -5,12 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import tideline.base.disk.Disk;
+import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
-import tideline.log.Disk;
-import tideline.log.FileDisk;
 import tideline.log.Log;
-import tideline.log.Salvage;
-import tideline.sync.local.Memo;
+import tideline.log.SalvagedLog;
+import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Where a damaged log or store is set aside, as {@code 0001-log} or {@code 0002-store}, until all that it held is back.
@@ -44,7 +45,7 @@ public final class Quarantine {
 
     /** Records what a store holds, before it is set aside with no log to say so. */
     public void awaitWrites(ClockMap writes) {
-        Salvage.standIn(new FileDisk(nextPlace("log")), writes);
+        SalvagedLog.standIn(new FileDisk(nextPlace("log")), writes);
         new FileDisk(folder).syncFolder();
     }
 
@@ -59,8 +60,8 @@ public final class Quarantine {
      */
     public void makeRoom() throws IOException {
         for (Path store : setAside("store")) {
-            if (Trees.sizeBytes(store) > new FileDisk(folder).usableBytes() / 2) {
-                Trees.delete(store);
+            if (FileTrees.sizeBytes(store) > new FileDisk(folder).usableBytes() / 2) {
+                FileTrees.delete(store);
             }
         }
     }
@@ -70,8 +71,8 @@ public final class Quarantine {
     }
 
     /** Oldest first. */
-    public List<Salvage> logs() throws IOException {
-        return logDisks().stream().map(Salvage::new).toList();
+    public List<SalvagedLog> logs() throws IOException {
+        return logDisks().stream().map(SalvagedLog::new).toList();
     }
 
     /** Hands a log that has not begun what its predecessor knew of the fleet and of the lineage. */
@@ -80,10 +81,10 @@ public final class Quarantine {
         if (predecessors.isEmpty() || Log.exists(log)) {
             return;
         }
-        if (Memo.load(predecessors.getLast()) instanceof Memo memo) {
-            memo.forNewLog().save(log);
+        if (ReplicaMetadata.load(predecessors.getLast()) instanceof ReplicaMetadata metadata) {
+            metadata.forNewLog().save(log);
         }
-        new Salvage(predecessors.getLast()).passLineageTo(log);
+        new SalvagedLog(predecessors.getLast()).passLineageTo(log);
     }
 
     /** Deletes everything, unless a log here still has writes that the replica lacks. Returns whether it is empty. */
@@ -91,7 +92,7 @@ public final class Quarantine {
         if (logDisks().stream().anyMatch(Log::exists)) {
             return false;
         }
-        Trees.delete(folder);
+        FileTrees.delete(folder);
         return true;
     }
 
@@ -100,7 +101,7 @@ public final class Quarantine {
     }
 
     private List<Path> setAside(String kind) throws IOException {
-        return Trees.children(folder).stream()
+        return FileTrees.children(folder).stream()
                 .filter(path -> path.toString().endsWith("-" + kind))
                 .toList();
     }

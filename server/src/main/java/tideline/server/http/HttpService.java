@@ -26,7 +26,7 @@ public final class HttpService {
     private final Handler handler;
     private final int maxConnections;
     private final BodyBudget budget;
-    private final Map<Channel, Conversation> conversations = new ConcurrentHashMap<>();
+    private final Map<Channel, HttpConnection> conversations = new ConcurrentHashMap<>();
     private final AtomicBoolean paused = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -39,11 +39,11 @@ public final class HttpService {
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        var conversation = new Conversation(channel, handler, budget, new Permits(paused::get));
-        conversations.put(channel, conversation);
+        var httpConnection = new HttpConnection(channel, handler, budget, new HeldPermits(paused::get));
+        conversations.put(channel, httpConnection);
         threads.execute(() -> {
             try {
-                conversation.run();
+                httpConnection.run();
             } finally {
                 conversations.remove(channel);
             }
@@ -64,8 +64,8 @@ public final class HttpService {
         long deadline = System.nanoTime() + grace.toNanos();
         do {
             conversations.values().stream()
-                    .filter(conversation -> conversation.idleSinceNanos() != Conversation.BUSY)
-                    .forEach(Conversation::hangUp);
+                    .filter(httpConnection -> httpConnection.idleSinceNanos() != HttpConnection.BUSY)
+                    .forEach(HttpConnection::hangUp);
         } while (!threads.awaitTermination(20, TimeUnit.MILLISECONDS) && System.nanoTime() - deadline < 0);
         conversations.keySet().forEach(Channel::close);
     }

@@ -2,7 +2,7 @@ package tideline.server.http;
 
 import java.util.HashMap;
 import java.util.Map;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 
 /** Why a request was not served, in words that tell the client what to do about it. */
 public final class Problem extends RuntimeException {

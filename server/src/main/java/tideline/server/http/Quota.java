@@ -1,7 +1,7 @@
 package tideline.server.http;
 
 import java.util.concurrent.Semaphore;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 
 /** A limit on how many requests of some kind are under way at once. Nobody queues for it: see {@link Request#join}. */
 public record Quota(Limit limit, Semaphore places) {

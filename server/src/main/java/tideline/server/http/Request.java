@@ -32,13 +32,13 @@ public final class Request {
     }
 
     private final HttpRequest head;
-    private final Wire wire;
-    private final Permits permits;
+    private final BlockingChannel wire;
+    private final HeldPermits permits;
     private final BodyBudget budget;
     private Progress progress;
     private long lagNanos;
 
-    Request(HttpRequest head, Wire wire, BodyBudget budget, Permits permits) {
+    Request(HttpRequest head, BlockingChannel wire, BodyBudget budget, HeldPermits permits) {
         this.head = head;
         this.wire = wire;
         this.budget = budget;
@@ -50,8 +50,8 @@ public final class Request {
         return head.method().name();
     }
 
-    public Target target() {
-        return Target.parse(head.uri());
+    public RequestTarget target() {
+        return RequestTarget.parse(head.uri());
     }
 
     public @Nullable String header(String name) {
@@ -115,7 +115,7 @@ public final class Request {
             wire.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
             progress = Progress.COMING;
         }
-        try (var spool = new Spool(budget.arriving())) {
+        try (var spool = new ByteSpool(budget.arriving())) {
             byte[] unspooled = {};
             int size = 0;
             while (progress == Progress.COMING && unspooled.length == 0) {
@@ -126,7 +126,7 @@ public final class Request {
 
             // If the spool had no room, the rest comes straight to the heap, which must be charged for the worst.
             int mostBytes = progress == Progress.COMPLETE ? size : declared > 0 ? (int) declared : maxBytes;
-            if (mostBytes > Spool.FREE_BYTES) {
+            if (mostBytes > ByteSpool.FREE_BYTES) {
                 permits.acquire(budget.heap(), Math.min(mostBytes, budget.heapLimitBytes()));
             }
             ByteBuffer body = ByteBuffer.allocate(mostBytes);
@@ -176,22 +176,23 @@ public final class Request {
     private byte[] next() throws IOException {
         progress = Progress.BROKEN;
         return switch (nextPart()) {
-            case Wire.Content content -> {
+            case BlockingChannel.Content content -> {
                 progress = content.last() ? Progress.COMPLETE : Progress.COMING;
                 long earnedNanos = TimeUnit.SECONDS.toNanos(content.bytes().length)
                         / patience().bytesPerSecond();
                 lagNanos = Math.max(0, lagNanos - earnedNanos);
                 yield content.bytes();
             }
-            case Wire.Malformed _, Wire.Head _ -> throw Problem.badRequest("The body's chunked encoding is broken.");
-            case Wire.End _ -> throw new EOFException("the client left in the middle of a body");
+            case BlockingChannel.Malformed _, BlockingChannel.Head _ ->
+                throw Problem.badRequest("The body's chunked encoding is broken.");
+            case BlockingChannel.End _ -> throw new EOFException("the client left in the middle of a body");
         };
     }
 
-    private Wire.Part nextPart() throws IOException {
+    private BlockingChannel.Part nextPart() throws IOException {
         while (lagNanos < patience().lag().toNanos()) {
             long start = System.nanoTime();
-            Wire.Part part = wire.take(RECHECK);
+            BlockingChannel.Part part = wire.take(RECHECK);
             lagNanos += System.nanoTime() - start;
             if (part != null) {
                 return part;

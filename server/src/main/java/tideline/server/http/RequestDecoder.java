@@ -15,7 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 
 /**
  * Netty's decoder, with a bound on what it makes. A header, a chunk or a request of a few bytes becomes objects of

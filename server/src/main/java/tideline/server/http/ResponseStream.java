@@ -16,16 +16,16 @@ import java.io.OutputStream;
 
 /** Sends one response: a short one whole and with its length, a long or flushed one in chunks. */
 final class ResponseStream extends OutputStream {
-    private static final int CHUNK_BYTES = Spool.PIECE_BYTES;
+    private static final int CHUNK_BYTES = ByteSpool.PIECE_BYTES;
 
-    private final Wire wire;
+    private final BlockingChannel wire;
     private final Response response;
     private final boolean chunked;
     private ByteBuf pending = Unpooled.buffer();
     private boolean started;
 
     /** @param chunked false for an HTTP/1.0 client, to which the end of the connection marks the end of a long body */
-    ResponseStream(Wire wire, Response response, boolean chunked) {
+    ResponseStream(BlockingChannel wire, Response response, boolean chunked) {
         this.wire = wire;
         this.response = response;
         this.chunked = chunked;

@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import tideline.budget.DiskBudget;
-import tideline.budget.DiskShare;
+import tideline.base.budget.DiskBudget;
+import tideline.base.budget.DiskShare;
 
-/** The memory and disk that some {@link Spool}s share. Nobody waits for it: at the bound, a spool takes no more. */
+/** The memory and disk that some {@link ByteSpool}s share. Nobody waits for it: at the bound, a spool takes no more. */
 public final class SpoolSpace implements DiskBudget.Holder {
     private final Path folder;
     private final AtomicLong memoryLeft;

@@ -17,13 +17,13 @@ public final class SpooledOutput extends OutputStream {
         private static final long serialVersionUID = 1;
     }
 
-    private final Spool spool;
+    private final ByteSpool spool;
     private final Request request;
     private final OutputStream client;
     private final boolean withheld;
 
     private SpooledOutput(SpoolSpace space, Request request, OutputStream client, boolean withheld) {
-        this.spool = new Spool(space);
+        this.spool = new ByteSpool(space);
         this.request = request;
         this.client = client;
         this.withheld = withheld;
@@ -54,8 +54,8 @@ public final class SpooledOutput extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-        for (int at = offset; at < offset + length; at += Spool.PIECE_BYTES) {
-            add(Arrays.copyOfRange(bytes, at, Math.min(at + Spool.PIECE_BYTES, offset + length)));
+        for (int at = offset; at < offset + length; at += ByteSpool.PIECE_BYTES) {
+            add(Arrays.copyOfRange(bytes, at, Math.min(at + ByteSpool.PIECE_BYTES, offset + length)));
         }
     }
 

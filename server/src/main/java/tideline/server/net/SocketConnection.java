@@ -11,20 +11,20 @@ import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Connection;
 import tideline.sync.host.RateEstimator;
 
-/** The loop's side of a link. {@link Receiver} is the socket's side, and calls this only by way of the loop. */
+/** The loop's side of a link. {@link LinkChannelHandler} is the socket's side, and calls this only by way of the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
 final class SocketConnection implements Connection {
     private static final int WRITABLE_BELOW_BYTES = 256 * 1024;
 
     /** A peer that asks and asks but never reads would otherwise fill the memory with answers. */
-    private static final long MAX_QUEUED_BYTES = 2L * Frames.MAX_BYTES;
+    private static final long MAX_QUEUED_BYTES = 2L * LinkFrames.MAX_BYTES;
 
     /** What Netty keeps for each queued frame, roughly. */
     private static final int FRAME_OVERHEAD_BYTES = 512;
 
     private final Executor loop;
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final Frames decoder = new Frames();
+    private final LinkFrames decoder = new LinkFrames();
     private final RateEstimator rate = new RateEstimator();
     private final List<ByteBuf> early = new ArrayList<>();
     private @Nullable Listener listener;
@@ -42,7 +42,7 @@ final class SocketConnection implements Connection {
         if (closed) {
             return;
         }
-        ByteBuf frame = Frames.encode(parts);
+        ByteBuf frame = LinkFrames.encode(parts);
         if (queuedBytes.addAndGet(weight(frame)) > MAX_QUEUED_BYTES) {
             loop.execute(() -> lost("the peer does not read what it is sent"));
         } else if (admitted && channel != null) {
@@ -88,7 +88,7 @@ final class SocketConnection implements Connection {
     }
 
     /** For the socket's thread to feed. */
-    Frames decoder() {
+    LinkFrames decoder() {
         return decoder;
     }
 

@@ -39,9 +39,9 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final @Nullable Supplier<Credentials> credentials;
     private final boolean loopbackOnly;
     private final CongestionControl congestionControl = CongestionControl.bbr();
-    private final Sockets sockets = Sockets.forLinks(congestionControl);
+    private final SocketThreads sockets = SocketThreads.forLinks(congestionControl);
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
-    private final Map<Channel, Receiver> links = new ConcurrentHashMap<>();
+    private final Map<Channel, LinkChannelHandler> links = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private long refusals;
     private long revokedRefusals;
@@ -53,7 +53,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
         this.loopbackOnly = loopbackOnly;
     }
 
-    /** See {@link Sockets#bind}. The acceptor is called on the loop, and only for peers that TLS has let in. */
+    /** See {@link SocketThreads#bind}. The acceptor is called on the loop, and only for peers that TLS has let in. */
     public Channel bind(Address address, Function<Connection, Connection.Listener> acceptor) throws IOException {
         return sockets.bind(address, channel -> {
             var connection = new SocketConnection(loop);
@@ -80,7 +80,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
     /** Ends the links of peers whose certificates have been revoked, or have expired, since they were let in. */
     public void reviewCertificates() {
-        links.values().forEach(Receiver::reviewCertificate);
+        links.values().forEach(LinkChannelHandler::reviewCertificate);
     }
 
     /** Looks at what the host allows. Links that are open get BBR as soon as it does. May block. */
@@ -119,7 +119,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
         sockets.connect(address, channel -> setUp(channel, connection, Credentials::dialling, () -> {}))
                 .addListener(connected -> {
                     if (!connected.isSuccess()) {
-                        loop.execute(() -> connection.lost(Receiver.describe(connected.cause())));
+                        loop.execute(() -> connection.lost(LinkChannelHandler.describe(connected.cause())));
                     }
                 });
     }
@@ -129,24 +129,25 @@ public final class SocketNetwork implements Network, AutoCloseable {
         if (credentials != null) {
             channel.pipeline().addLast(side.apply(credentials.get()).newHandler(channel.alloc()));
         }
-        var receiver = new Receiver(channel, loop, connection, this::requireStillGood, new Receiver.Observer() {
-            @Override
-            public void admitted() {
-                loop.execute(onAdmitted);
-            }
+        var handler = new LinkChannelHandler(
+                channel, loop, connection, this::requireStillGood, new LinkChannelHandler.Observer() {
+                    @Override
+                    public void admitted() {
+                        loop.execute(onAdmitted);
+                    }
 
-            @Override
-            public void firstFrameCame() {
-                forgetStranger(channel);
-            }
+                    @Override
+                    public void firstFrameCame() {
+                        forgetStranger(channel);
+                    }
 
-            @Override
-            public void refused(String reason) {
-                complain(channel, reason);
-            }
-        });
-        receiver.install();
-        links.put(channel, receiver);
+                    @Override
+                    public void refused(String reason) {
+                        complain(channel, reason);
+                    }
+                });
+        handler.install();
+        links.put(channel, handler);
         channel.closeFuture().addListener(_ -> {
             links.remove(channel);
             forgetStranger(channel);

@@ -2,18 +2,18 @@ package tideline.server.offline;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
 import tideline.clock.Lineage;
-import tideline.clock.MalformedException;
-import tideline.log.FileDisk;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
-import tideline.server.disk.Trees;
 import tideline.store.RocksStore;
-import tideline.store.SnapshotInstaller;
-import tideline.sync.local.Memo;
+import tideline.store.api.SnapshotInstaller;
+import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * Makes a data folder from a backup. The replica starts from it as restoring, on a new clock, and its peers send what
@@ -24,7 +24,7 @@ public final class Restore {
 
     /** @param name the backup's own, or another to seed a new replica */
     public static void run(BackupReader backup, Path path, String name) throws IOException, StartupException {
-        if (!Trees.children(path).stream().allMatch(child -> child.endsWith("lost+found"))) {
+        if (!FileTrees.children(path).stream().allMatch(child -> child.endsWith("lost+found"))) {
             throw new IOException(path + " is not empty. Move it away first: it may hold writes that no peer has.");
         }
         try (DataFolder folder = DataFolder.open(path, name)) {
@@ -36,7 +36,7 @@ public final class Restore {
             }
             // Root often restores into a folder that belongs to the service's user.
             if (System.getProperty("user.name").equals("root")) {
-                Trees.giveToOwnerOf(path.toRealPath());
+                FileTrees.giveToOwnerOf(path.toRealPath());
             }
         } catch (MalformedException damage) {
             throw new IOException("the backup is damaged: " + damage.getMessage(), damage);
@@ -46,8 +46,8 @@ public final class Restore {
     private static void install(BackupReader backup, DataFolder folder) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
-        if (Memo.parse(backup.header().memo()) instanceof Memo memo) {
-            memo.forNewLog().save(disk);
+        if (ReplicaMetadata.parse(backup.header().memo()) instanceof ReplicaMetadata metadata) {
+            metadata.forNewLog().save(disk);
         }
         try (Log log = Log.open(disk, lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
                 RocksStore store = RocksStore.open(folder.store(), lineage);

@@ -7,11 +7,11 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.Locale;
-import tideline.clock.Coverage;
+import tideline.base.disk.FileDisk;
+import tideline.clock.CausalContext;
 import tideline.clock.Lineage;
-import tideline.log.FileDisk;
 import tideline.log.LogInspection;
-import tideline.log.Salvage;
+import tideline.log.SalvagedLog;
 import tideline.record.Field;
 import tideline.record.Op;
 import tideline.record.Write;
@@ -28,12 +28,12 @@ public final class UnplacedWrites {
     /** Prints them in order as the lines of a batch, and returns how many there are. */
     public static long print(DataFolder folder, Writer out) throws IOException {
         var lineage = new Lineage();
-        var held = new Coverage(
+        var held = new CausalContext(
                 lineage,
                 LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest());
         long count = 0;
         try (JsonGenerator json = new JsonFactory().createGenerator(out).setRootValueSeparator(null)) {
-            for (Salvage log : folder.quarantine().logs()) {
+            for (SalvagedLog log : folder.quarantine().logs()) {
                 for (var blocks = log.unplaced(held).iterator(); blocks.hasNext(); ) {
                     count += print(blocks.next(), held, json);
                 }
@@ -42,13 +42,13 @@ public final class UnplacedWrites {
         return count;
     }
 
-    private static long print(Block block, Coverage held, JsonGenerator json) throws IOException {
+    private static long print(Block block, CausalContext held, JsonGenerator json) throws IOException {
         for (Write write : block.writes()) {
             if (!held.covers(write.tag())) {
                 print(write, json);
             }
         }
-        return block.writeCount() - held.overlap(block.spans());
+        return block.writeCount() - held.overlap(block.ranges());
     }
 
     private static void print(Write write, JsonGenerator json) throws IOException {

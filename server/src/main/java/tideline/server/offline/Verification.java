@@ -5,19 +5,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.Disk;
+import tideline.base.disk.FileDisk;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.clock.Coverage;
 import tideline.clock.Lineage;
-import tideline.log.Disk;
-import tideline.log.FileDisk;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
-import tideline.log.Salvage;
+import tideline.log.SalvagedLog;
 import tideline.server.DataFolder;
 import tideline.server.disk.Quarantine;
-import tideline.store.StoreDamagedException;
 import tideline.store.StoreInspection;
-import tideline.sync.local.Memo;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.metadata.ReplicaMetadata;
 
 /**
  * What reading every byte of a stopped replica's folder showed. It changes nothing, and a torn tail is no problem.
@@ -36,10 +36,10 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         if (log != null && store != null) {
             compare(log.extent().oldest(), store.map(), lineage, problems);
         }
-        if (disk.readAll(Memo.FILE) instanceof byte[] memo && Memo.parse(memo) == null) {
-            problems.add("log/" + Memo.FILE + " is damaged");
+        if (disk.readAll(ReplicaMetadata.FILE) instanceof byte[] memo && ReplicaMetadata.parse(memo) == null) {
+            problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
-        if (!folder.quarantine().logs().stream().allMatch(Salvage::isSpent)) {
+        if (!folder.quarantine().logs().stream().allMatch(SalvagedLog::isSpent)) {
             problems.add("a damaged log that was set aside has writes that are not back yet; see 'tideline salvage'");
         }
         return new Verification(
@@ -76,7 +76,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
     private static void compare(ClockMap cutoff, ClockMap stored, Lineage lineage, List<String> problems) {
         if (!lineage.knows(stored)) {
             problems.add("the store holds writes whose lineage is lost");
-        } else if (!new Coverage(lineage, stored).covers(cutoff)) {
+        } else if (!new CausalContext(lineage, stored).covers(cutoff)) {
             problems.add("the store lacks writes that have left the log");
         }
     }

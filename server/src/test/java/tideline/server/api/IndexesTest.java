@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
 import tideline.server.Config;
 import tideline.server.TestServer;
-import tideline.server.disk.Trees;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** Holds indexes to scans, whatever happens to the replica. {@code -Drounds=N} makes it longer, {@code -Dseed} repeats. */
 @Timeout(1200)
@@ -81,7 +81,7 @@ class IndexesTest {
             Path newer = Files.move(indexes, dir.resolve("newer"));
             Files.move(older, indexes);
             compareAlone("train-1");
-            Trees.delete(dir.resolve("train-2/indexes"));
+            FileTrees.delete(dir.resolve("train-2/indexes"));
             Files.move(newer, dir.resolve("train-2/indexes"));
             compareAlone("train-2");
             damage(indexes);

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 import tideline.server.TestServer;
 import tideline.server.TestServer.Answer;
 

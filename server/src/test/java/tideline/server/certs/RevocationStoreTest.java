@@ -19,7 +19,7 @@ class RevocationStoreTest {
     Path dir;
 
     private Path authorityFolder;
-    private Authority authority;
+    private CertificateAuthority authority;
     private Credentials beforeAnyRevocation;
     private RevocationStore store;
     private X509Certificate first;
@@ -28,7 +28,7 @@ class RevocationStoreTest {
     @BeforeEach
     void issue() throws Exception {
         authorityFolder = dir.resolve("authority");
-        authority = Authority.create(authorityFolder, "fleet");
+        authority = CertificateAuthority.create(authorityFolder, "fleet");
         first = certificateOf(authority, "first");
         second = certificateOf(authority, "second");
         beforeAnyRevocation = new Credentials(authority.issue("depot", List.of(), Duration.ofDays(1)), "depot");
@@ -63,7 +63,7 @@ class RevocationStoreTest {
     @Test
     void aListThatTheAuthorityDidNotSignIsIgnored() throws Exception {
         Path forgersFolder = dir.resolve("forgers");
-        Authority forgers = Authority.create(forgersFolder, "fleet");
+        CertificateAuthority forgers = CertificateAuthority.create(forgersFolder, "fleet");
         Files.writeString(
                 forgersFolder.resolve("issued.txt"), first.getSerialNumber().toString(16) + " first\n");
         byte[] forged = revoke(forgers, forgersFolder, "first").getFirst();
@@ -96,12 +96,12 @@ class RevocationStoreTest {
         return PosixFilePermissions.toString(Files.getPosixFilePermissions(authorityFolder.resolve(file)));
     }
 
-    private static X509Certificate certificateOf(Authority issuer, String name) throws Exception {
+    private static X509Certificate certificateOf(CertificateAuthority issuer, String name) throws Exception {
         Path folder = issuer.issue(name, List.of(), Duration.ofDays(1));
         return Pem.readCertificates(folder.resolve(Pem.CERTIFICATE)).getFirst();
     }
 
-    private static List<byte[]> revoke(Authority issuer, Path folder, String name) throws Exception {
+    private static List<byte[]> revoke(CertificateAuthority issuer, Path folder, String name) throws Exception {
         issuer.revoke(List.of(name));
         return List.of(
                 Pem.readRevocations(folder.resolve(Pem.REVOKED)).getFirst().getEncoded());

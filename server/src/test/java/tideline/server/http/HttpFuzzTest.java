@@ -27,12 +27,12 @@ class HttpFuzzTest {
     @FuzzTest(maxDuration = "60s")
     void anyBytesAreAnsweredOrRefusedAndNeverOurFault(byte[] bytes) {
         var channel = new EmbeddedChannel();
-        var conversation = new Conversation(
-                channel, new Parsing(), new BodyBudget(Spaces.NO_ROOM, 1 << 20), new Permits(() -> false));
+        var httpConnection = new HttpConnection(
+                channel, new Parsing(), new BodyBudget(Spaces.NO_ROOM, 1 << 20), new HeldPermits(() -> false));
         channel.writeInbound(Unpooled.wrappedBuffer(bytes == null ? new byte[0] : bytes));
         channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
 
-        conversation.run();
+        httpConnection.run();
 
         assertFalse(channel.isOpen());
         channel.finishAndReleaseAll();

@@ -24,9 +24,9 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.budget.Limit;
+import tideline.base.budget.Limit;
 import tideline.server.TestServer;
-import tideline.server.net.Sockets;
+import tideline.server.net.SocketThreads;
 
 @Timeout(120)
 class HttpServiceTest implements Handler {
@@ -34,7 +34,7 @@ class HttpServiceTest implements Handler {
     private static final int BUDGET_BYTES = 100_000;
     private static final int MAX_LARGE_ANSWERS = 4;
 
-    private final Sockets sockets = Sockets.forClients();
+    private final SocketThreads sockets = SocketThreads.forClients();
     private final BodyBudget budget = new BodyBudget(Spaces.NO_ROOM, BUDGET_BYTES);
     private final HttpService service = new HttpService(this, MAX_CONNECTIONS, budget);
     private final Semaphore largeAnswers = new Semaphore(MAX_LARGE_ANSWERS, true);

@@ -1,8 +1,8 @@
 package tideline.server.http;
 
 import java.nio.file.Path;
-import tideline.budget.DiskBudget;
-import tideline.budget.DiskShare;
+import tideline.base.budget.DiskBudget;
+import tideline.base.budget.DiskShare;
 
 /** Spool spaces of a chosen size. */
 public final class Spaces {

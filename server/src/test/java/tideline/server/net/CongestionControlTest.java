@@ -42,7 +42,7 @@ class CongestionControlTest {
     }
 
     private static List<String> algorithmsOfALink(CongestionControl control) throws IOException {
-        try (Sockets sockets = Sockets.forLinks(control)) {
+        try (SocketThreads sockets = SocketThreads.forLinks(control)) {
             var accepted = new CompletableFuture<Channel>();
             Channel port = sockets.bind(TestServer.ANY_PORT, accepted::complete);
             port.config().setAutoRead(true);

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.server.TestServer;
 import tideline.server.net.Address;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 
 /** This build takes the place of either end of a link between two replicas of 9e0b540. */

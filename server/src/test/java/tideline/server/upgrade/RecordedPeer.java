@@ -9,9 +9,9 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.sync.Role;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.sync.model.Role;
 
 /**
  * Plays one end of a version 2 transcript to a live replica, and fails on anything that the recorded release could not

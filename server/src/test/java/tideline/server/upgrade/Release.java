@@ -11,8 +11,8 @@ import tideline.server.Config;
 import tideline.server.Config.Security;
 import tideline.server.StartupException;
 import tideline.server.TestServer;
-import tideline.sync.Role;
-import tideline.sync.Settings;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
 
 /**
  * What an earlier release wrote and said, unpacked. src/test/releases/record.py made it with that release's own
@@ -44,7 +44,7 @@ record Release(Path root) {
         Path data = root.resolve(folder);
         String name = data.getFileName().toString();
         Role role = name.startsWith("depot") ? Role.DEPOT : Role.TRAIN;
-        var settings = new Settings(name, role, null, List.of(peers), "railway");
+        var settings = new ReplicaSettings(name, role, null, List.of(peers), "railway");
         return new TestServer(new Config(
                 settings, data, TestServer.ANY_PORT, TestServer.ANY_PORT, FOR_EVER, 1L << 30, Security.LOOPBACK_ONLY));
     }

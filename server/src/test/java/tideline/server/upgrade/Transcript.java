@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** The frames that crossed a link between a depot and a train, in order. */
 record Transcript(List<Frame> frames) {

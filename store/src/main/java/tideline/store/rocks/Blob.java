@@ -2,16 +2,16 @@ package tideline.store.rocks;
 
 import java.nio.ByteBuffer;
 import tideline.record.merge.EntrySource;
-import tideline.store.StoreDamagedException;
+import tideline.store.api.StoreDamagedException;
 
 /** Reads a blob a chunk at a time, for as long as somebody retains the edition. */
 final class Blob implements EntrySource {
-    private final Edition edition;
+    private final DiskView diskView;
     private final byte[] recordKey;
     private final BlobRef ref;
 
-    Blob(Edition edition, byte[] recordKey, BlobRef ref) {
-        this.edition = edition;
+    Blob(DiskView diskView, byte[] recordKey, BlobRef ref) {
+        this.diskView = diskView;
         this.recordKey = recordKey;
         this.ref = ref;
     }
@@ -23,7 +23,7 @@ final class Blob implements EntrySource {
 
     @Override
     public ByteBuffer from(long position) {
-        byte[] chunk = edition.chunk(BlobRef.chunkKey(recordKey, ref.id(), position / BlobRef.CHUNK_BYTES));
+        byte[] chunk = diskView.chunk(BlobRef.chunkKey(recordKey, ref.id(), position / BlobRef.CHUNK_BYTES));
         int offset = (int) (position % BlobRef.CHUNK_BYTES);
         if (chunk == null || offset >= chunk.length) {
             throw new StoreDamagedException("the store is damaged: part of a large record is missing");

@@ -5,12 +5,12 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import tideline.clock.ByteWriter;
-import tideline.store.run.Keys;
+import tideline.base.bytes.ByteWriter;
+import tideline.store.row.RowKeys;
 
 /** Finds the records that have blobs, by skipping from one's chunks to the next one's. */
 public final class BlobKeys implements AutoCloseable {
-    private final Slice end = new Slice(Keys.first());
+    private final Slice end = new Slice(RowKeys.first());
     private final ReadOptions options;
     private final RocksIterator iterator;
 
@@ -25,7 +25,7 @@ public final class BlobKeys implements AutoCloseable {
         beyond.truncate(beyond.size() - 1);
         iterator.seek(beyond.oneByte(1).toBytes());
         if (!iterator.isValid()) {
-            Failures.requireCleanEnd(iterator);
+            RocksFailures.requireCleanEnd(iterator);
             return null;
         }
         return BlobRef.recordKeyOf(iterator.key());

@@ -1,10 +1,10 @@
 package tideline.store.rocks;
 
 import java.nio.ByteBuffer;
-import tideline.clock.ByteWriter;
-import tideline.record.Thresholds;
-import tideline.store.run.KeyRange;
-import tideline.store.run.Keys;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteWriter;
+import tideline.store.row.KeyRange;
+import tideline.store.row.RowKeys;
 
 /**
  * Points from a row to a <em>blob</em>: a string of the record's entries that was too long for the row, and lies in
@@ -43,7 +43,7 @@ public record BlobRef(long id, long sizeBytes) {
         byte[] until = records.until();
         return new KeyRange(
                 prefixOf(records.from()).toBytes(),
-                until == null ? Keys.first() : prefixOf(until).toBytes());
+                until == null ? RowKeys.first() : prefixOf(until).toBytes());
     }
 
     /** The inverse of {@link #prefixOf}, for any key that starts with a zero. */

@@ -3,25 +3,25 @@ package tideline.store.rocks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.rocksdb.RocksIterator;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 import tideline.record.merge.LargeRecord;
-import tideline.store.run.Cursor;
-import tideline.store.run.Joined;
-import tideline.store.run.Keys;
+import tideline.store.row.OperandList;
+import tideline.store.row.RowCursor;
+import tideline.store.row.RowKeys;
 
-/** Walks an {@link Edition}'s rows, whose entries are not necessarily reduced. */
-public final class DiskCursor extends Cursor implements AutoCloseable {
-    private final Edition edition;
+/** Walks an {@link DiskView}'s rows, whose entries are not necessarily reduced. */
+public final class DiskCursor extends RowCursor implements AutoCloseable {
+    private final DiskView diskView;
     private final RocksIterator iterator;
     private final byte[] from;
 
-    private byte[] row = new byte[4 * Keys.MAX_BYTES];
+    private byte[] row = new byte[4 * RowKeys.MAX_BYTES];
     private boolean started;
     private boolean ended;
     private boolean hasBlobs;
 
-    DiskCursor(Edition edition, RocksIterator iterator, byte[] from) {
-        this.edition = edition;
+    DiskCursor(DiskView diskView, RocksIterator iterator, byte[] from) {
+        this.diskView = diskView;
         this.iterator = iterator;
         this.from = from;
     }
@@ -34,7 +34,7 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
         MergeOperator.JOINING_ONLY.run(this::step);
         ended = !iterator.isValid();
         if (ended) {
-            Failures.requireCleanEnd(iterator);
+            RocksFailures.requireCleanEnd(iterator);
         } else {
             copyRow();
         }
@@ -62,7 +62,7 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
 
     private void copyRow() {
         hasBlobs = false;
-        int keySize = iterator.key(row, 0, Keys.MAX_BYTES);
+        int keySize = iterator.key(row, 0, RowKeys.MAX_BYTES);
         int size = iterator.value(row, keySize, row.length - keySize);
         if (size < 0 || size > LargeRecord.THRESHOLD_BYTES || (size > 0 && row[keySize] == BlobRef.KIND)) {
             joinRow(Arrays.copyOf(row, keySize), size);
@@ -84,15 +84,15 @@ public final class DiskCursor extends Cursor implements AutoCloseable {
             value = RowBuffers.offHeap(size);
             iterator.value(value);
         }
-        Joined joined = new Joined();
+        OperandList operands = new OperandList();
         StoredRow stored = StoredRow.parse(value);
         hasBlobs = !stored.blobs().isEmpty();
-        stored.sources(key, edition).forEach(joined::add);
-        if (joined.large() instanceof LargeRecord large) {
+        stored.sources(key, diskView).forEach(operands::add);
+        if (operands.large() instanceof LargeRecord large) {
             showLarge(key, large);
         } else {
             ByteWriter whole = new ByteWriter().raw(key);
-            joined.appendTo(whole);
+            operands.appendTo(whole);
             show(whole.buffer(), 0, key.length, whole.size());
         }
     }

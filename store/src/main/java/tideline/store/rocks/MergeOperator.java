@@ -2,7 +2,7 @@ package tideline.store.rocks;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static tideline.store.rocks.Native.MEMORY;
+import static tideline.store.rocks.RocksCApi.MEMORY;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
@@ -11,11 +11,11 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 import org.rocksdb.Options;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteWriter;
 import tideline.record.merge.Entries;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
-import tideline.record.merge.Reduction;
+import tideline.record.merge.StreamedReduction;
 
 /**
  * Runs our merge rules inside RocksDB, which calls back into Java wherever two files hold the same key. So a record is
@@ -31,21 +31,21 @@ final class MergeOperator {
 
     private static final Class<?> WORD = long.class;
     private static final MethodHandles.Lookup SELF = MethodHandles.lookup();
-    private static final MethodHandle MALLOC = Native.function("malloc", 1, Linker.Option.critical(false));
+    private static final MethodHandle MALLOC = RocksCApi.function("malloc", 1, Linker.Option.critical(false));
     private static final long NAME_TEXT =
             Arena.global().allocateFrom("tideline.1").address();
-    private static final long NAME = Native.pointerTo(SELF, "name", WORD);
+    private static final long NAME = RocksCApi.pointerTo(SELF, "name", WORD);
     private static final long FULL_MERGE =
-            Native.pointerTo(SELF, "fullMerge", WORD, WORD, WORD, WORD, WORD, WORD, WORD, int.class, WORD, WORD);
+            RocksCApi.pointerTo(SELF, "fullMerge", WORD, WORD, WORD, WORD, WORD, WORD, WORD, int.class, WORD, WORD);
     private static final long PARTIAL_MERGE =
-            Native.pointerTo(SELF, "partialMerge", WORD, WORD, WORD, WORD, WORD, int.class, WORD, WORD);
+            RocksCApi.pointerTo(SELF, "partialMerge", WORD, WORD, WORD, WORD, WORD, int.class, WORD, WORD);
 
     static {
         // At exit RocksDB waits for its threads, and one that calls into a stopped JVM waits for ever. Handlers run
         // in reverse order, so once those threads' owner exists, this one ends the process before that can happen.
         new Options().close();
-        if (Native.has("on_exit")) {
-            Native.call(Native.procedure("on_exit", 2), Native.addressOf("_exit"), 0L);
+        if (RocksCApi.has("on_exit")) {
+            RocksCApi.call(RocksCApi.procedure("on_exit", 2), RocksCApi.addressOf("_exit"), 0L);
         }
     }
 
@@ -53,9 +53,10 @@ final class MergeOperator {
 
     static void installIn(Options options) {
         // It has no state, so free(NULL) serves as its destructor. Results are released with free, by default.
-        MethodHandle create = Native.function("rocksdb_mergeoperator_create", 6);
-        Object operator = Native.call(create, 0L, Native.addressOf("free"), FULL_MERGE, PARTIAL_MERGE, 0L, NAME);
-        Native.call(Native.procedure("rocksdb_options_set_merge_operator", 2), options.getNativeHandle(), operator);
+        MethodHandle create = RocksCApi.function("rocksdb_mergeoperator_create", 6);
+        Object operator = RocksCApi.call(create, 0L, RocksCApi.addressOf("free"), FULL_MERGE, PARTIAL_MERGE, 0L, NAME);
+        RocksCApi.call(
+                RocksCApi.procedure("rocksdb_options_set_merge_operator", 2), options.getNativeHandle(), operator);
     }
 
     static long name(long state) {
@@ -139,7 +140,7 @@ final class MergeOperator {
     }
 
     private static long reduceInPasses(MemorySegment joined) {
-        Reduction entries = new LargeRecord(List.of(EntrySource.of(joined.asByteBuffer()))).reduceQuickly();
+        StreamedReduction entries = new LargeRecord(List.of(EntrySource.of(joined.asByteBuffer()))).reduceQuickly();
         // Not straight into place, where a failure would leave neither the old entries nor the new.
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment reduced = arena.allocate(entries.sizeBytes());

@@ -11,14 +11,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
-import tideline.clock.ByteWriter;
-import tideline.record.Thresholds;
+import tideline.base.budget.Thresholds;
+import tideline.base.bytes.ByteWriter;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.Reduction;
 import tideline.record.merge.StoredRecord;
-import tideline.store.run.Cursor;
+import tideline.record.merge.StreamedReduction;
+import tideline.store.row.RowCursor;
 
 /** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to a blob. */
 public final class RowWriter implements AutoCloseable {
@@ -38,7 +38,7 @@ public final class RowWriter implements AutoCloseable {
     }
 
     /** Adds a row's entries to whatever the store has of its record. */
-    public void merge(Cursor row) {
+    public void merge(RowCursor row) {
         if (row.large() == null && row.stateSize() <= MAX_INLINE_BYTES) {
             rows.merge(row.bytes(), row.keyFrom(), row.keySize(), row.stateSize());
             return;
@@ -87,7 +87,7 @@ public final class RowWriter implements AutoCloseable {
     }
 
     /** Returns the entries as a row would hold them, having written a blob if they need one. Writes no row. */
-    public StoredRow store(byte[] key, Reduction entries) {
+    public StoredRow store(byte[] key, StreamedReduction entries) {
         return store(key, out -> entries.appendSome(MAX_INLINE_BYTES, out));
     }
 

@@ -24,7 +24,7 @@ public final class SpillFile implements AutoCloseable {
         try {
             channel = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
         } catch (IOException e) {
-            throw Failures.of(e);
+            throw RocksFailures.of(e);
         }
     }
 
@@ -37,7 +37,7 @@ public final class SpillFile implements AutoCloseable {
                 done += channel.write(ByteBuffer.wrap(bytes, offset + done, size), end + done);
             }
         } catch (IOException e) {
-            throw Failures.of(e);
+            throw RocksFailures.of(e);
         }
         end += length;
         return region;
@@ -48,7 +48,7 @@ public final class SpillFile implements AutoCloseable {
         try {
             channel.close();
         } catch (IOException e) {
-            throw Failures.of(e);
+            throw RocksFailures.of(e);
         }
     }
 
@@ -74,7 +74,7 @@ public final class SpillFile implements AutoCloseable {
                     throw new EOFException("a scratch file is too short");
                 }
             } catch (IOException e) {
-                throw Failures.of(e);
+                throw RocksFailures.of(e);
             }
             return stretch.flip();
         }

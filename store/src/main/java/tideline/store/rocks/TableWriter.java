@@ -22,9 +22,9 @@ import org.rocksdb.SstFileWriter;
  * third less than JNI's copies.
  */
 final class TableWriter implements AutoCloseable {
-    private static final MethodHandle MERGE = Native.procedure("rocksdb_sstfilewriter_merge", 6);
-    private static final MethodHandle PUT = Native.procedure("rocksdb_sstfilewriter_put", 6);
-    private static final MethodHandle FREE = Native.procedure("rocksdb_free", 1);
+    private static final MethodHandle MERGE = RocksCApi.procedure("rocksdb_sstfilewriter_merge", 6);
+    private static final MethodHandle PUT = RocksCApi.procedure("rocksdb_sstfilewriter_put", 6);
+    private static final MethodHandle FREE = RocksCApi.procedure("rocksdb_free", 1);
 
     private static final String DESTRUCTOR = "_ZN7rocksdb13SstFileWriterD1Ev";
     private static final String CONSTRUCTOR =
@@ -68,7 +68,7 @@ final class TableWriter implements AutoCloseable {
         try {
             writer.delete(key);
         } catch (RocksDBException e) {
-            throw Failures.of(e);
+            throw RocksFailures.of(e);
         }
     }
 
@@ -83,7 +83,7 @@ final class TableWriter implements AutoCloseable {
                 writer.finish();
             }
         } catch (RocksDBException e) {
-            throw Failures.of(e);
+            throw RocksFailures.of(e);
         }
     }
 
@@ -100,7 +100,7 @@ final class TableWriter implements AutoCloseable {
         envOptions.close();
         arena.close();
         if (file != null && !released) {
-            Staging.discard(file);
+            StagedFiles.discard(file);
         }
     }
 
@@ -111,7 +111,7 @@ final class TableWriter implements AutoCloseable {
             try {
                 writer.open(file.toString());
             } catch (RocksDBException e) {
-                throw Failures.of(e);
+                throw RocksFailures.of(e);
             }
         }
     }
@@ -121,12 +121,12 @@ final class TableWriter implements AutoCloseable {
      * would come from a disk that a catch-up keeps busy. Only C++ can ask otherwise, so the writer is made again in place.
      */
     private void keepInPageCache() {
-        if (Stream.of(DESTRUCTOR, CONSTRUCTOR, BYTE_ORDER).allMatch(Native::has)) {
+        if (Stream.of(DESTRUCTOR, CONSTRUCTOR, BYTE_ORDER).allMatch(RocksCApi::has)) {
             long self = writer.getNativeHandle();
-            Object order = Native.call(Native.function(BYTE_ORDER, 0));
-            Native.call(Native.procedure(DESTRUCTOR, 1), self);
-            Native.call(
-                    Native.procedure(CONSTRUCTOR, 7),
+            Object order = RocksCApi.call(RocksCApi.function(BYTE_ORDER, 0));
+            RocksCApi.call(RocksCApi.procedure(DESTRUCTOR, 1), self);
+            RocksCApi.call(
+                    RocksCApi.procedure(CONSTRUCTOR, 7),
                     self,
                     envOptions.getNativeHandle(),
                     options.getNativeHandle(),
@@ -157,9 +157,9 @@ final class TableWriter implements AutoCloseable {
         }
         long message = error.get(JAVA_LONG, 0);
         if (message != 0) {
-            IOException failure = new IOException(Native.MEMORY.getString(message));
-            Native.call(FREE, message);
-            throw Failures.of(failure);
+            IOException failure = new IOException(RocksCApi.MEMORY.getString(message));
+            RocksCApi.call(FREE, message);
+            throw RocksFailures.of(failure);
         }
     }
 }

@@ -2,17 +2,17 @@ package tideline.store.snapshot;
 
 import java.util.List;
 import java.util.function.Function;
+import tideline.base.budget.Thresholds;
 import tideline.clock.ClockMap;
-import tideline.record.Thresholds;
-import tideline.store.View;
-import tideline.store.run.Cursor;
-import tideline.store.run.KeyRange;
+import tideline.store.api.View;
+import tideline.store.row.KeyRange;
+import tideline.store.row.RowCursor;
 
-/** A view that also shows its rows as they are stored, removals and all. */
+/** A view that also shows its rows as they are stored, tombstones and all. */
 public interface RowSource extends View {
     int RANGE_BYTES = Thresholds.of(16 << 20, 4_000);
 
-    /** Removals that these writes made may be missing from the rows. */
+    /** Tombstones that these writes made may be missing from the rows. */
     ClockMap reclaimed();
 
     /** Ranges of some megabytes each that cover every key, in order. */
@@ -27,5 +27,5 @@ public interface RowSource extends View {
     long storedBytes(KeyRange range);
 
     /** Lends a cursor that starts at a key. Several threads may do so at once. */
-    <T> T readFrom(byte[] key, Function<Cursor, T> reader);
+    <T> T readFrom(byte[] key, Function<RowCursor, T> reader);
 }

@@ -1,7 +1,7 @@
 package tideline.store.work;
 
 import java.util.concurrent.TimeUnit;
-import tideline.record.DiskFullException;
+import tideline.base.disk.DiskFullException;
 
 /**
  * Work that nobody waits for. It is done when asked for, and once a minute anyway so that a quiet replica stays small.

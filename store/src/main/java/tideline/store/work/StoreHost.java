@@ -24,7 +24,7 @@ public interface StoreHost {
         void close();
     }
 
-    Workers workers(String name, int count);
+    WorkerPool workers(String name, int count);
 
     /**
      * For {@link BackgroundTask}, which is what a feature uses.

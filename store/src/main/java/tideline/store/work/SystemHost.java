@@ -20,8 +20,8 @@ public class SystemHost implements StoreHost {
     private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
 
     @Override
-    public Workers workers(String name, int count) {
-        return new Workers(name, count);
+    public WorkerPool workers(String name, int count) {
+        return new WorkerPool(name, count);
     }
 
     @Override

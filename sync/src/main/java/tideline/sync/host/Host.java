@@ -2,7 +2,7 @@ package tideline.sync.host;
 
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import tideline.sync.Event;
+import tideline.sync.model.ReplicaEvent;
 
 /**
  * All that a replica may use of the world, apart from its storage.
@@ -16,4 +16,4 @@ public record Host(
         Network network,
         Revocations revocations,
         RandomGenerator random,
-        Consumer<Event> events) {}
+        Consumer<ReplicaEvent> events) {}

@@ -1,7 +1,7 @@
 package tideline.sync.link;
 
-import tideline.sync.local.Context;
-import tideline.sync.receive.Inbound;
+import tideline.sync.catchup.Inbound;
+import tideline.sync.host.Environment;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Peer;
 
@@ -16,28 +16,28 @@ final class ArrivalReports {
     /** So that heartbeats alone are not reported, and the reports never fill a slow link. */
     private static final long FEWEST_BYTES = 256;
 
-    private final Context context;
+    private final Environment env;
     private final Peer peer;
     private long arrivedHere;
     private long reported;
     private long nextReportMillis = Long.MIN_VALUE;
     private long atPeer;
 
-    ArrivalReports(Context context, Peer peer) {
-        this.context = context;
+    ArrivalReports(Environment env, Peer peer) {
+        this.env = env;
         this.peer = peer;
     }
 
     /** Counts only while there is a backlog, since a depot measures nothing else. */
     void onBytes(int count, Inbound inbound) {
-        boolean hasBacklog = inbound.holdsTurn()
-                || inbound.missingWrites() > context.tuning().liveWrites();
+        boolean hasBacklog =
+                inbound.holdsTurn() || inbound.missingWrites() > env.tuning().liveWrites();
         if (!hasBacklog || !peer.canTake(Arrived.class)) {
             return;
         }
         arrivedHere += count;
-        if (context.nowMillis() >= nextReportMillis && arrivedHere - reported >= FEWEST_BYTES) {
-            nextReportMillis = context.nowMillis() + INTERVAL_MILLIS;
+        if (env.nowMillis() >= nextReportMillis && arrivedHere - reported >= FEWEST_BYTES) {
+            nextReportMillis = env.nowMillis() + INTERVAL_MILLIS;
             reported = arrivedHere;
             peer.send(new Arrived(reported));
         }

@@ -3,18 +3,19 @@ package tideline.sync.link;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
-import tideline.clock.MalformedException;
-import tideline.sync.Event;
-import tideline.sync.Role;
 import tideline.sync.host.Connection;
-import tideline.sync.local.Context;
+import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Role;
+import tideline.sync.topology.LinkManager;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
-import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Hello;
-import tideline.sync.wire.Message.Holding;
+import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
@@ -27,15 +28,15 @@ import tideline.sync.wire.Peer;
  *
  * <p>Whatever a peer sends, the worst that it can cost is this link.
  */
-final class Link implements Connection.Listener, Peer {
-    static final long SILENCE_MILLIS = 10_000;
+public final class Link implements Connection.Listener, Peer {
+    public static final long SILENCE_MILLIS = 10_000;
 
     /** A peer may keep talking and never finish its handshake. */
     private static final long HANDSHAKE_MILLIS = 60_000;
 
     private final Parts parts;
-    private final Context context;
-    private final Links links;
+    private final Environment env;
+    private final LinkManager links;
     private final @Nullable String address;
     private final boolean isNeighbour;
     private final Codec codec = new Codec();
@@ -47,8 +48,8 @@ final class Link implements Connection.Listener, Peer {
     private long heardMillis;
     private boolean answered;
     private @Nullable Hello hello;
-    private @Nullable Holding mapSent;
-    private @Nullable Holding mapReceived;
+    private @Nullable MapAnnouncement mapSent;
+    private @Nullable MapAnnouncement mapReceived;
     private @Nullable Session session;
     private boolean closed;
 
@@ -56,22 +57,23 @@ final class Link implements Connection.Listener, Peer {
      * @param address null if the peer dialled
      * @param isNeighbour settled by how the peer was reached, since a certificate proves a name and not a role
      */
-    Link(Parts parts, Links links, PayloadPrefixes prefixes, @Nullable String address, boolean isNeighbour) {
+    public Link(
+            Parts parts, LinkManager links, PayloadPrefixes prefixes, @Nullable String address, boolean isNeighbour) {
         this.parts = parts;
-        this.context = parts.context();
+        this.env = parts.env();
         this.links = links;
         this.address = address;
         this.isNeighbour = isNeighbour;
-        resumption = new PayloadResumption(context, prefixes, this, codec);
-        arrivals = new ArrivalReports(context, this);
+        resumption = new PayloadResumption(env, prefixes, this, codec);
+        arrivals = new ArrivalReports(env, this);
         membership = new MembershipExchange(parts.fleet(), this, address);
-        openedMillis = context.nowMillis();
+        openedMillis = env.nowMillis();
         heardMillis = openedMillis;
     }
 
-    void open(Connection opened) {
+    public void open(Connection opened) {
         connection = opened;
-        var settings = context.settings();
+        var settings = env.settings();
         send(new Hello(settings.linkVersion(), settings.name(), settings.role(), parts.instance(), membership.told()));
     }
 
@@ -93,56 +95,53 @@ final class Link implements Connection.Listener, Peer {
     }
 
     /** The dialler's choice of this connection, among those that have said hello. */
-    void proceed() {
-        ClockMap newest = context.newest();
-        boolean needsSnapshot = mapReceived != null && context.isBelowCutoff(context.coverage(mapReceived.newest()));
-        mapSent = new Holding(newest, links.isRestoring(), true, needsSnapshot);
+    public void proceed() {
+        ClockMap newest = env.newest();
+        boolean needsSnapshot = mapReceived != null && env.isBelowCutoff(env.causalContext(mapReceived.newest()));
+        mapSent = new MapAnnouncement(newest, links.isRestoring(), true, needsSnapshot);
         send(mapSent);
     }
 
-    @Nullable
-    String address() {
+    public @Nullable String address() {
         return address;
     }
 
-    @Nullable
-    Hello hello() {
+    public @Nullable Hello hello() {
         return hello;
     }
 
-    @Nullable
-    Session session() {
+    public @Nullable Session session() {
         return session;
     }
 
-    boolean hasProceeded() {
+    public boolean hasProceeded() {
         return mapSent != null;
     }
 
     /** Whether anything at all has come back, which on a black-holed route nothing does. */
-    boolean isAnswered() {
+    public boolean isAnswered() {
         return answered;
     }
 
-    long heardMillis() {
+    public long heardMillis() {
         return heardMillis;
     }
 
-    long silentMillis() {
-        return context.nowMillis() - heardMillis;
+    public long silentMillis() {
+        return env.nowMillis() - heardMillis;
     }
 
-    long ageMillis() {
-        return context.nowMillis() - openedMillis;
+    public long ageMillis() {
+        return env.nowMillis() - openedMillis;
     }
 
-    void dropIfSilent() {
+    public void dropIfSilent() {
         if (silentMillis() >= SILENCE_MILLIS || (session == null && ageMillis() >= HANDSHAKE_MILLIS)) {
             drop("it fell silent");
         }
     }
 
-    void refuse(String reason) {
+    public void refuse(String reason) {
         send(new Refusal(reason));
         onRefused(reason);
     }
@@ -216,7 +215,7 @@ final class Link implements Connection.Listener, Peer {
         if (session != null) {
             resumption.onLinkDown(Objects.requireNonNull(connection).partialFrame());
             undeliveredWrites = session.close();
-            context.report(new Event.LinkDown(name(), reason));
+            env.report(new ReplicaEvent.LinkDown(name(), reason));
         }
         links.onClosed(this, reason, undeliveredWrites);
     }
@@ -225,7 +224,7 @@ final class Link implements Connection.Listener, Peer {
     public void onBytes(int count) {
         // After a pause of this process, what was buffered meanwhile must not make a dead link look alive.
         dropIfSilent();
-        heardMillis = context.nowMillis();
+        heardMillis = env.nowMillis();
         answered = true;
         parts.sink().counters().bytesReceived += count;
         if (session != null && !closed && role() == Role.DEPOT) {
@@ -272,21 +271,21 @@ final class Link implements Connection.Listener, Peer {
         if (message instanceof Hello first && hello == null) {
             hello = first;
             greet(first);
-        } else if (message instanceof Holding holding
+        } else if (message instanceof MapAnnouncement announcement
                 && hello != null
                 && mapReceived == null
                 && hasProceeded() == (address != null)) {
-            mapReceived = holding;
-            answer(hello, holding);
+            mapReceived = announcement;
+            answer(hello, announcement);
         } else if (message instanceof WaitWanted wanted && hello != null && !hasProceeded()) {
             links.quoteWait(this, wanted);
         } else if (message instanceof WaitQuoted quote && hello != null && !hasProceeded()) {
             links.onWaitQuoted(this, quote);
-        } else if (message instanceof Common common && mapSent != null && mapReceived != null) {
+        } else if (message instanceof CommonHeads common && mapSent != null && mapReceived != null) {
             session = new Session(parts, links, this, resumption, mapSent, mapReceived, common);
             tellMembership();
             resumption.onLinkUp();
-            context.report(new Event.LinkUp(name(), role(), version()));
+            env.report(new ReplicaEvent.LinkUp(name(), role(), version()));
             links.onUp(session, mapSent, common);
         } else {
             throw new MalformedException("handshake out of order");
@@ -294,15 +293,15 @@ final class Link implements Connection.Listener, Peer {
     }
 
     private void greet(Hello peer) {
-        codec.agreeOn(Math.min(peer.version(), context.settings().linkVersion()));
+        codec.agreeOn(Math.min(peer.version(), env.settings().linkVersion()));
         String proven = Objects.requireNonNull(connection).provenName();
         if (proven != null && !proven.equals(peer.name())) {
             refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
         } else if (isNeighbour && (peer.role() != Role.TRAIN || !canTake(TreePlace.class))) {
             refuse("a neighbour must be a train of a release that has neighbours");
-        } else if (!isNeighbour && peer.role() == Role.TRAIN && !context.isDepot()) {
+        } else if (!isNeighbour && peer.role() == Role.TRAIN && !env.isDepot()) {
             refuse("trains link only with depots, and with those that are given as --neighbour");
-        } else if (peer.name().equals(context.name()) || admit(peer.membership())) {
+        } else if (peer.name().equals(env.name()) || admit(peer.membership())) {
             links.onGreeted(this);
         }
     }
@@ -312,12 +311,12 @@ final class Link implements Connection.Listener, Peer {
                 membership.admits(their, Objects.requireNonNull(connection).provenName() != null);
         if (!admitted) {
             String problem = isNeighbour ? "are not known to be of one fleet" : "belong to different fleets";
-            refuse("%s and %s %s".formatted(name(), context.name(), problem));
+            refuse("%s and %s %s".formatted(name(), env.name(), problem));
         }
         return admitted;
     }
 
-    private void answer(Hello peer, Holding theirs) {
+    private void answer(Hello peer, MapAnnouncement theirs) {
         if (address == null && !links.makeRoomFor(this)) {
             drop("there is a link already");
             return;
@@ -328,13 +327,14 @@ final class Link implements Connection.Listener, Peer {
         if (address == null) {
             proceed();
         }
-        ClockMap newest = context.newest();
-        ClockMap heads = theirs.newest().headsIn(context.coverage(newest));
-        send(new Common(heads, newest.writtenBy(peer.name(), context.lineage())));
+        ClockMap newest = env.newest();
+        ClockMap heads = theirs.newest().headsIn(env.causalContext(newest));
+        send(new CommonHeads(heads, newest.writtenBy(peer.name(), env.lineage())));
     }
 
     private void onRefused(String reason) {
-        context.report(new Event.Refused(hello != null ? hello.name() : Objects.toString(address, "a caller"), reason));
+        env.report(
+                new ReplicaEvent.Refused(hello != null ? hello.name() : Objects.toString(address, "a caller"), reason));
         links.onRefused(this);
         drop(reason);
     }

@@ -1,20 +1,21 @@
 package tideline.sync.link;
 
 import org.jspecify.annotations.Nullable;
-import tideline.sync.local.Memo.Contact;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.ReplicaMetadata.Contact;
 import tideline.sync.wire.Membership;
-import tideline.sync.wire.Message.Joined;
+import tideline.sync.wire.Message.MembershipUpdate;
 import tideline.sync.wire.Peer;
 
 /** What the two ends of one link tell each other about the fleet that they belong to. */
 final class MembershipExchange {
-    private final Fleet fleet;
+    private final FleetMembership fleet;
     private final Peer peer;
     private final @Nullable String address;
     private Membership told;
 
     /** @param address null if the peer dialled */
-    MembershipExchange(Fleet fleet, Peer peer, @Nullable String address) {
+    MembershipExchange(FleetMembership fleet, Peer peer, @Nullable String address) {
         this.fleet = fleet;
         this.peer = peer;
         this.address = address;
@@ -31,7 +32,7 @@ final class MembershipExchange {
         Membership membership = fleet.membership();
         if (!membership.equals(told)) {
             told = membership;
-            peer.send(new Joined(membership));
+            peer.send(new MembershipUpdate(membership));
         }
     }
 

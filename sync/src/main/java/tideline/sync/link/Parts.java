@@ -1,9 +1,10 @@
 package tideline.sync.link;
 
-import tideline.sync.local.Context;
-import tideline.sync.local.Held;
-import tideline.sync.receive.Sink;
-import tideline.sync.send.Source;
+import tideline.sync.catchup.Sink;
+import tideline.sync.catchup.Source;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.FleetMembership;
 
 /**
  * The rest of the replica, as its links use it.
@@ -11,4 +12,10 @@ import tideline.sync.send.Source;
  * @param instance random at each start
  */
 public record Parts(
-        Context context, long instance, Fleet fleet, Source source, Sink sink, Held logged, Held readable) {}
+        Environment env,
+        long instance,
+        FleetMembership fleet,
+        Source source,
+        Sink sink,
+        TrackedMap logged,
+        TrackedMap readable) {}

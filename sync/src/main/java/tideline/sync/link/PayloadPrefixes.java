@@ -11,7 +11,7 @@ import tideline.sync.wire.PayloadPrefix;
  * What peers' links had brought of their payloads when they were cut. It is kept in memory only, since losing it costs
  * no more than sending it again. At each bound the oldest goes.
  */
-final class PayloadPrefixes {
+public final class PayloadPrefixes {
     /** One that had arrived whole but was not yet logged, and one that had not. */
     static final int MOST_FOR_A_PEER = 2;
 
@@ -47,7 +47,7 @@ final class PayloadPrefixes {
         return found.map(Kept::prefix);
     }
 
-    void trim(long nowMillis) {
+    public void trim(long nowMillis) {
         kept.removeIf(one -> nowMillis - one.sinceMillis() > KEEP_MILLIS);
         while (kept.stream().mapToLong(one -> one.prefix().name().sizeBytes()).sum() > MAX_TOTAL_BYTES) {
             kept.removeFirst();

@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.MalformedException;
-import tideline.sync.Event;
-import tideline.sync.local.Context;
+import tideline.base.bytes.MalformedException;
+import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.PrefixHeld;
-import tideline.sync.wire.Message.Ruling;
+import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.PayloadPrefix;
 import tideline.sync.wire.Peer;
@@ -23,7 +23,7 @@ import tideline.sync.wire.Peer;
  * streams, which send and receive whole messages as ever. See {@link PayloadPrefix}.
  */
 final class PayloadResumption {
-    private final Context context;
+    private final Environment env;
     private final PayloadPrefixes prefixes;
     private final Peer peer;
     private final Codec codec;
@@ -36,8 +36,8 @@ final class PayloadResumption {
     private long verdictEnd = Long.MAX_VALUE;
     private boolean hasCaughtUp;
 
-    PayloadResumption(Context context, PayloadPrefixes prefixes, Peer peer, Codec codec) {
-        this.context = context;
+    PayloadResumption(Environment env, PayloadPrefixes prefixes, Peer peer, Codec codec) {
+        this.env = env;
         this.prefixes = prefixes;
         this.peer = peer;
         this.codec = codec;
@@ -94,7 +94,7 @@ final class PayloadResumption {
         if (message instanceof Writes writes && !writes.blocks().isEmpty()) {
             unconfirmed = writes;
         }
-        verdictEnd = message instanceof Ruling ruling ? ruling.logEnd() : verdictEnd;
+        verdictEnd = message instanceof VerdictReply reply ? reply.logEnd() : verdictEnd;
         hasCaughtUp |= message instanceof Writes writes && writes.through() >= verdictEnd;
         return message;
     }
@@ -106,12 +106,12 @@ final class PayloadResumption {
             peer.drop("the start of a resumed message is no longer here");
             return Optional.empty();
         }
-        context.report(
-                new Event.PayloadResumed(peer.name(), continuation.prefix().sizeBytes()));
+        env.report(new ReplicaEvent.PayloadResumed(
+                peer.name(), continuation.prefix().sizeBytes()));
         return Optional.of(decode(prefix.get().complete(continuation)));
     }
 
     private void keep(PayloadPrefix prefix) {
-        prefixes.keep(peer.name(), prefix, context.nowMillis());
+        prefixes.keep(peer.name(), prefix, env.nowMillis());
     }
 }

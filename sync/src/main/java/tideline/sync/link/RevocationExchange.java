@@ -1,9 +1,9 @@
 package tideline.sync.link;
 
 import java.util.List;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.host.Revocations;
-import tideline.sync.local.Context;
 import tideline.sync.wire.Message.Revoked;
 import tideline.sync.wire.Peer;
 
@@ -16,7 +16,7 @@ final class RevocationExchange {
     /** A peer may have ignored a list whose authority it had not yet been given. */
     private static final long REMINDER_MILLIS = 60_000;
 
-    private final Context context;
+    private final Environment env;
     private final Revocations revocations;
     private final Peer peer;
     private long announcedDigest;
@@ -28,9 +28,9 @@ final class RevocationExchange {
 
     private boolean merging;
 
-    RevocationExchange(Context context, Peer peer) {
-        this.context = context;
-        this.revocations = context.host().revocations();
+    RevocationExchange(Environment env, Peer peer) {
+        this.env = env;
+        this.revocations = env.host().revocations();
         this.peer = peer;
         announcedDigest = revocations.digest();
     }
@@ -39,7 +39,7 @@ final class RevocationExchange {
     void pump() {
         long digest = revocations.digest();
         boolean changed = digest != announcedDigest;
-        if (changed || context.nowMillis() >= nextReminderMillis) {
+        if (changed || env.nowMillis() >= nextReminderMillis) {
             announce(digest, changed && digest != peerDigest ? revocations.lists() : List.of());
         }
     }
@@ -57,7 +57,7 @@ final class RevocationExchange {
 
     private void announce(long digest, List<byte[]> lists) {
         announcedDigest = digest;
-        nextReminderMillis = context.nowMillis() + REMINDER_MILLIS;
+        nextReminderMillis = env.nowMillis() + REMINDER_MILLIS;
         if (peer.canTake(Revoked.class)) {
             peer.send(new Revoked(digest, lists));
         }
@@ -71,11 +71,11 @@ final class RevocationExchange {
         merging = true;
         unmerged = List.of();
         String from = peer.name();
-        context.loop().offload(Lane.LIVE, () -> revocations.merge(from, lists), grew -> {
+        env.loop().offload(Lane.LIVE, () -> revocations.merge(from, lists), grew -> {
             merging = false;
             mergeNext();
             if (grew) {
-                context.changed();
+                env.changed();
             }
         });
     }

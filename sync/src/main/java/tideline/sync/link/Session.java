@@ -3,60 +3,64 @@ package tideline.sync.link;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Coverage;
-import tideline.clock.MalformedException;
-import tideline.clock.Spans;
-import tideline.sync.Role;
-import tideline.sync.Status;
-import tideline.sync.local.Confirmations;
-import tideline.sync.local.Context;
-import tideline.sync.receive.Inbound;
-import tideline.sync.send.Outbound;
-import tideline.sync.wire.Lack;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
+import tideline.clock.TickRanges;
+import tideline.sync.catchup.Inbound;
+import tideline.sync.catchup.Outbound;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.Role;
+import tideline.sync.state.PeerAnnouncements;
+import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.topology.DepotTree;
+import tideline.sync.topology.LinkManager;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Arrived;
-import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
-import tideline.sync.wire.Message.Holding;
-import tideline.sync.wire.Message.Joined;
+import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.MembershipUpdate;
+import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Revoked;
-import tideline.sync.wire.Message.Ruling;
-import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
+import tideline.sync.wire.UpstreamLag;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
-final class Session implements Inbound.Link {
-    static final long HEARTBEAT_MILLIS = 1_000;
+public final class Session implements Inbound.Link {
+    public static final long HEARTBEAT_MILLIS = 1_000;
 
     private final Parts parts;
-    private final Context context;
-    private final Links links;
+    private final Environment env;
+    private final LinkManager links;
     private final Link link;
     private final PayloadResumption resumption;
     private final RevocationExchange revocations;
-    private final Announcements heard;
+    private final PeerAnnouncements heard;
     private final Inbound inbound;
     private final Outbound outbound;
     private final ReclaimExchange reclaiming;
     private final NeighbourExchange neighbouring;
-    private final Tree.Tally tally = new Tree.Tally();
-    private final @Nullable Dismissal dismissal;
+    private final DepotTree.Tally tally = new DepotTree.Tally();
+    private final @Nullable OutdatedPeer outdatedPeer;
     private boolean wanted;
-    private @Nullable Stance stanceSent;
+    private @Nullable PeerStatus stanceSent;
     private long heartbeatSentMillis;
-    private Holding mapSent;
+    private MapAnnouncement mapSent;
     private long mapSentMillis;
     private long creditedSalvagings;
     private long positionSent = -1;
@@ -64,97 +68,96 @@ final class Session implements Inbound.Link {
 
     Session(
             Parts parts,
-            Links links,
+            LinkManager links,
             Link link,
             PayloadResumption resumption,
-            Holding sent,
-            Holding received,
-            Common common) {
+            MapAnnouncement sent,
+            MapAnnouncement received,
+            CommonHeads common) {
         this.parts = parts;
-        this.context = parts.context();
+        this.env = parts.env();
         this.links = links;
         this.link = link;
         this.resumption = resumption;
-        revocations = new RevocationExchange(context, link);
-        heard = new Announcements(context, link.role(), received);
+        revocations = new RevocationExchange(env, link);
+        heard = new PeerAnnouncements(env, link.role(), received);
         inbound = new Inbound(parts.sink(), link, this);
         outbound = new Outbound(parts.source(), link, common);
         outbound.suspend(parts.sink().installation().isMerging());
-        reclaiming = new ReclaimExchange(context, links.reclaimer(), this);
-        neighbouring =
-                new NeighbourExchange(context, link, outbound, parts.source().confirmations());
-        dismissal = Dismissal.of(link, received.newest(), heldByPeer(), context);
+        reclaiming = new ReclaimExchange(env, links.reclaimer(), this);
+        neighbouring = new NeighbourExchange(env, link, outbound, parts.source().confirmations());
+        outdatedPeer = OutdatedPeer.of(link, received.newest(), heldByPeer(), env);
         mapSent = sent;
-        mapSentMillis = context.nowMillis();
-        credit(received);
+        mapSentMillis = env.nowMillis();
+        notePeerHolds(received);
     }
 
-    Link link() {
+    public Link link() {
         return link;
     }
 
-    Announcements heard() {
+    public PeerAnnouncements heard() {
         return heard;
     }
 
-    Inbound inbound() {
+    public Inbound inbound() {
         return inbound;
     }
 
-    Outbound outbound() {
+    public Outbound outbound() {
         return outbound;
     }
 
-    ReclaimExchange reclaiming() {
+    public ReclaimExchange reclaiming() {
         return reclaiming;
     }
 
-    NeighbourExchange neighbouring() {
+    public NeighbourExchange neighbouring() {
         return neighbouring;
     }
 
-    Tree.Tally tally() {
+    public DepotTree.Tally tally() {
         return tally;
     }
 
-    boolean isDepot() {
+    public boolean isDepot() {
         return link.role() == Role.DEPOT;
     }
 
-    boolean isStreaming() {
+    public boolean isStreaming() {
         return wanted || isWantedByPeer();
     }
 
-    boolean isWanted() {
+    public boolean isWanted() {
         return wanted;
     }
 
-    boolean isWantedByPeer() {
-        return heard.stance() instanceof Stance stance && stance.wantsStream();
+    public boolean isWantedByPeer() {
+        return heard.status() instanceof PeerStatus status && status.wantsStream();
     }
 
     /** Whether this is a depot's link to a train that gets its writes from a neighbour. */
-    boolean isFollower() {
-        return context.isDepot() && neighbouring.peerPlace() != null && !isStreaming();
+    public boolean isFollower() {
+        return env.isDepot() && neighbouring.peerPlace() != null && !isStreaming();
     }
 
     /** A train answers for all that its depot says, wherever its writes come from. */
-    boolean isJudgedAsStreaming() {
+    public boolean isJudgedAsStreaming() {
         return isStreaming() || isOwnDepot();
     }
 
-    void want(boolean stream) {
+    public void want(boolean stream) {
         wanted = stream;
     }
 
     void on(Message message) {
         switch (message) {
-            case ToSource _ when dismissal != null -> {}
+            case ToSource _ when outdatedPeer != null -> {}
             case ToSource toSource -> outbound.on(toSource);
-            case Ruling ruling -> {
+            case VerdictReply reply -> {
                 // It answers a request, which carried a map.
                 outbound.noteMapSent();
-                inbound.on(ruling);
+                inbound.on(reply);
             }
             case Queued queued
             when queued.mayLookElsewhere() && isDepot() -> {
@@ -168,37 +171,37 @@ final class Session implements Inbound.Link {
             case HeldByDepots held -> neighbouring.on(held);
             case ReclaimedMap reclaimed -> reclaiming.on(reclaimed);
             case Comparison comparison -> links.onComparison(link, comparison);
-            case Holding holding -> {
-                heard.on(holding);
-                credit(holding);
+            case MapAnnouncement announcement -> {
+                heard.on(announcement);
+                notePeerHolds(announcement);
                 links.reconsider();
             }
             case Heartbeat heartbeat -> {
-                boolean streams = wanted || heartbeat.stance().wantsStream();
+                boolean streams = wanted || heartbeat.status().wantsStream();
                 heard.on(heartbeat, streams || isOwnDepot(), parts.readable());
                 links.reconsider();
             }
-            case Joined(var membership) -> {
+            case MembershipUpdate(var membership) -> {
                 link.join(membership);
-                context.changed();
+                env.changed();
             }
             case Revoked revoked -> revocations.on(revoked);
             case Arrived arrived -> link.arrivals().on(arrived);
             case PrefixHeld held -> resumption.on(held);
             case Continuation continuation -> resumption.complete(continuation).ifPresent(this::on);
-            case Hello _, Common _, Refusal _, WaitWanted _, WaitQuoted _ ->
+            case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
                 throw new MalformedException("a second handshake");
         }
     }
 
-    void updateTargets() {
+    public void updateTargets() {
         if (!isJudgedAsStreaming()) {
-            heard.targets().forgetPositions();
+            heard.deadlines().forgetPositions();
         }
-        heard.targets().update(parts.logged(), parts.readable(), parts.sink().applier());
+        heard.deadlines().update(parts.logged(), parts.readable(), parts.sink().applier());
     }
 
-    void pump() {
+    public void pump() {
         Confirmations confirmations = parts.source().confirmations();
         if (creditedSalvagings != confirmations.salvagings()) {
             creditedSalvagings = confirmations.salvagings();
@@ -207,26 +210,26 @@ final class Session implements Inbound.Link {
         revocations.pump();
         inbound.pump(isStreaming());
         outbound.pump();
-        if (dismissal != null && dismissal.isDue(parts.logged())) {
+        if (outdatedPeer != null && outdatedPeer.isDue(parts.logged())) {
             // The map tells the peer that its writes are safe.
             sendMap(true);
-            link.refuse(dismissal.reason());
+            link.refuse(outdatedPeer.reason());
         }
     }
 
     /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
-    void beat(Standing.Report report, int root, List<Lack> lacks) {
+    public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root, List<UpstreamLag> lacks) {
         link.tellMembership();
-        Stance stance = new Stance(report.state(), report.cutOff(), wanted, lacks, report.newFleetRadius(), root);
+        PeerStatus status =
+                new PeerStatus(report.state(), report.cutOff(), wanted, lacks, report.newFleetRadius(), root);
 
-        long nowMillis = context.nowMillis();
-        if (stanceSent == null || isNews(stanceSent, stance) || nowMillis - heartbeatSentMillis >= HEARTBEAT_MILLIS) {
-            stanceSent = stance;
+        long nowMillis = env.nowMillis();
+        if (stanceSent == null || isNews(stanceSent, status) || nowMillis - heartbeatSentMillis >= HEARTBEAT_MILLIS) {
+            stanceSent = status;
             heartbeatSentMillis = nowMillis;
-            long logEnd = context.log().extent().end();
+            long logEnd = env.log().extent().end();
             long unsent = parts.source().confirmations().unsentWrites();
-            link.send(
-                    new Heartbeat(nowMillis, heard.echoMillis(), context.loop().wallMillis(), logEnd, unsent, stance));
+            link.send(new Heartbeat(nowMillis, heard.echoMillis(), env.loop().wallMillis(), logEnd, unsent, status));
             outbound.announce(logEnd);
             positionSent = logEnd;
         }
@@ -237,27 +240,27 @@ final class Session implements Inbound.Link {
     }
 
     /** What the streams have yet to bring, in whichever direction that is more. */
-    long backlogWrites() {
+    public long backlogWrites() {
         return Math.max(inbound.missingWrites(), outbound.missingWrites());
     }
 
-    long mapSentMillis() {
+    public long mapSentMillis() {
         return mapSentMillis;
     }
 
     /** A depot that was last told that it could have a delta would wait for one for ever, and take no snapshot. */
-    boolean knowsMap() {
-        return mapSent.newest().equals(context.newest()) && mapSent.needsSnapshot() == needsSnapshot();
+    public boolean knowsMap() {
+        return mapSent.newest().equals(env.newest()) && mapSent.needsSnapshot() == needsSnapshot();
     }
 
     /** Whether each end's log covers the other's gap, by the maps that they last exchanged. */
-    boolean allowsDeltas() {
-        return !mapSent.needsSnapshot() && !heard.holding().needsSnapshot();
+    public boolean allowsDeltas() {
+        return !mapSent.needsSnapshot() && !heard.announcement().needsSnapshot();
     }
 
-    void sendMap(boolean urgent) {
-        mapSent = new Holding(context.newest(), links.isRestoring(), urgent, needsSnapshot());
-        mapSentMillis = context.nowMillis();
+    public void sendMap(boolean urgent) {
+        mapSent = new MapAnnouncement(env.newest(), links.isRestoring(), urgent, needsSnapshot());
+        mapSentMillis = env.nowMillis();
         positionBeforeMap = positionSent;
         link.send(mapSent);
         outbound.noteMapSent();
@@ -271,17 +274,17 @@ final class Session implements Inbound.Link {
         return undelivered;
     }
 
-    Status.Link describe() {
+    public ReplicaStatus.Link describe() {
         Heartbeat heartbeat = heard.heartbeat();
         Queued queued = inbound.queued();
         OptionalLong rate = link.linkBytesPerSecond();
-        return new Status.Link(
+        return new ReplicaStatus.Link(
                 link.name(),
                 link.role(),
                 true,
                 link.version(),
                 isStreaming(),
-                heartbeat == null ? null : heartbeat.stance().state(),
+                heartbeat == null ? null : heartbeat.status().state(),
                 inbound.verdict() == null ? null : inbound.verdict().kind().toString(),
                 inbound.method(),
                 inbound.methodReason(),
@@ -307,24 +310,24 @@ final class Session implements Inbound.Link {
     }
 
     @Override
-    public Coverage heldByPeer() {
-        return outbound.heldBy(heard.holding().newest());
+    public CausalContext heldByPeer() {
+        return outbound.heldBy(heard.announcement().newest());
     }
 
     @Override
-    public void sent(Spans spans) {
-        outbound.credit(spans);
+    public void sent(TickRanges ranges) {
+        outbound.notePeerHolds(ranges);
     }
 
     @Override
     public void logged(long through, long logEnd) {
-        heard.targets().logged(through, logEnd);
+        heard.deadlines().logged(through, logEnd);
     }
 
     @Override
     public void counted(long freshWrites, long duplicates) {
         outbound.noteLoggedFromPeer(freshWrites);
-        tally.count(freshWrites, duplicates, context.nowMillis());
+        tally.count(freshWrites, duplicates, env.nowMillis());
     }
 
     @Override
@@ -342,16 +345,16 @@ final class Session implements Inbound.Link {
     }
 
     private boolean isOwnDepot() {
-        return !context.isDepot() && isDepot() && link.address() != null;
+        return !env.isDepot() && isDepot() && link.address() != null;
     }
 
     private boolean needsSnapshot() {
-        return context.isBelowCutoff(heldByPeer());
+        return env.isBelowCutoff(heldByPeer());
     }
 
-    private void credit(Holding holding) {
-        outbound.credit(holding.newest());
-        Coverage held = heldByPeer();
+    private void notePeerHolds(MapAnnouncement announcement) {
+        outbound.notePeerHolds(announcement.newest());
+        CausalContext held = heldByPeer();
         parts.source().confirmations().confirm(link, held);
         links.reclaimer().noteHeld(link.name(), isDepot(), held);
         if (isDepot()) {
@@ -360,14 +363,14 @@ final class Session implements Inbound.Link {
     }
 
     /** A lack's witness changes all the time, and is worth no heartbeat of its own. */
-    private static boolean isNews(Stance before, Stance now) {
+    private static boolean isNews(PeerStatus before, PeerStatus now) {
         return before.state() != now.state()
                 || before.wantsStream() != now.wantsStream()
                 || before.newFleetRadius() != now.newFleetRadius()
                 || !hopsOf(before).equals(hopsOf(now));
     }
 
-    private static List<Integer> hopsOf(Stance stance) {
-        return stance.lacks().stream().map(Lack::hops).toList();
+    private static List<Integer> hopsOf(PeerStatus status) {
+        return status.lags().stream().map(UpstreamLag::hops).toList();
     }
 }

@@ -3,11 +3,11 @@ package tideline.sync.scrub;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.MalformedException;
+import tideline.base.bytes.MalformedException;
 import tideline.record.Key;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.local.Context;
-import tideline.sync.wire.KeyInterval;
+import tideline.sync.model.KeyInterval;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.RangeDiffers;
 import tideline.sync.wire.Message.RangeDigest;
@@ -27,16 +27,17 @@ final class ComparisonClient {
 
     private record Asked(Peer peer, HashedRange range) implements Phase {}
 
-    private final Context context;
+    private final Environment env;
     private final StoreReader store;
-    private final Throttle throttle;
+    private final ScrubThrottle throttle;
     private final Divergences divergences;
     private Phase phase = new Idle();
     private @Nullable Key after;
     private long comparedRecords;
 
-    ComparisonClient(Context context, StoreReader store, Throttle throttle, Divergences divergences, Progress saved) {
-        this.context = context;
+    ComparisonClient(
+            Environment env, StoreReader store, ScrubThrottle throttle, Divergences divergences, ScrubProgress saved) {
+        this.env = env;
         this.store = store;
         this.throttle = throttle;
         this.divergences = divergences;
@@ -56,9 +57,9 @@ final class ComparisonClient {
             throttle.restFor(0);
             return;
         }
-        phase = new Reading(able.get(context.host().random().nextInt(able.size())));
+        phase = new Reading(able.get(env.host().random().nextInt(able.size())));
         KeyInterval rest = new KeyInterval(after, null);
-        int maxBytes = context.tuning().readBytes();
+        int maxBytes = env.tuning().readBytes();
         throttle.step(Lane.BULK, () -> store.read(view -> HashedRange.read(view, rest, maxBytes, _ -> false)), read -> {
             phase = phase instanceof Reading(Peer peer) && read.isPresent() ? ask(peer, read.get()) : new Idle();
             return read.map(HashedRange::sizeBytes).orElse(0L);

@@ -3,12 +3,12 @@ package tideline.sync.scrub;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import tideline.clock.Coverage;
-import tideline.clock.Horizon;
-import tideline.clock.MalformedException;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.CachedCausalContext;
+import tideline.clock.CausalContext;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.local.Context;
-import tideline.sync.wire.KeyInterval;
+import tideline.sync.model.KeyInterval;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.RangeDeclined;
 import tideline.sync.wire.Message.RangeDigest;
@@ -19,15 +19,15 @@ import tideline.sync.wire.Peer;
  * this however many trains it has: they are only compared less often.
  */
 final class ComparisonServer {
-    private final Context context;
+    private final Environment env;
     private final StoreReader store;
     private final Divergences divergences;
     private final Map<Peer, CompareRange> waiting = new LinkedHashMap<>();
     private final Map<Peer, KeyInterval> answered = new LinkedHashMap<>();
     private boolean reading;
 
-    ComparisonServer(Context context, StoreReader store, Divergences divergences) {
-        this.context = context;
+    ComparisonServer(Environment env, StoreReader store, Divergences divergences) {
+        this.env = env;
         this.store = store;
         this.divergences = divergences;
     }
@@ -52,7 +52,7 @@ final class ComparisonServer {
         if (reading || waiting.isEmpty()) {
             return;
         }
-        Coverage shown = context.coverage(context.store().applied());
+        CausalContext shown = env.causalContext(env.store().applied());
         waiting.entrySet().stream()
                 .filter(entry -> shown.covers(entry.getValue().map()))
                 .findFirst()
@@ -61,7 +61,7 @@ final class ComparisonServer {
 
     private void answer(Peer peer, CompareRange request) {
         reading = true;
-        context.offloadOptional(Lane.BULK, "comparing", () -> digest(request), attempt -> {
+        env.offloadOptional(Lane.BULK, "comparing", () -> digest(request), attempt -> {
             Optional<RangeDigest> read = attempt.flatMap(digest -> digest);
             reading = false;
             if (waiting.remove(peer) == null) {
@@ -69,8 +69,8 @@ final class ComparisonServer {
             }
             if (read.isEmpty()) {
                 peer.send(new RangeDeclined());
-            } else if (!context.coverage(request.map()).covers(context.store().reclaimed())) {
-                // A record whose later removal is gone would pass for untouched, and differ.
+            } else if (!env.causalContext(request.map()).covers(env.store().reclaimed())) {
+                // A record whose later tombstone is gone would pass for untouched, and differ.
                 peer.send(new RangeDeclined());
             } else {
                 answered.put(
@@ -81,9 +81,9 @@ final class ComparisonServer {
     }
 
     private Optional<RangeDigest> digest(CompareRange request) {
-        Horizon common = new Horizon(context.coverage(request.map()));
+        CachedCausalContext common = new CachedCausalContext(env.causalContext(request.map()));
         // Enough that the same range, which has grown a little here, still fits.
-        long maxBytes = 2L * context.tuning().readBytes();
+        long maxBytes = 2L * env.tuning().readBytes();
         return store.read(view -> HashedRange.read(view, request.keys(), maxBytes, stored -> !stored.isWithin(common))
                 .digest());
     }

@@ -1,34 +1,34 @@
 package tideline.sync.scrub;
 
 import org.jspecify.annotations.Nullable;
-import tideline.sync.Event;
-import tideline.sync.Status;
-import tideline.sync.local.Context;
-import tideline.sync.wire.KeyInterval;
+import tideline.sync.host.Environment;
+import tideline.sync.model.KeyInterval;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaStatus;
 import tideline.sync.wire.Peer;
 
 /** The differences that comparisons have found, whichever end asked. Two replicas cannot tell which of them is right. */
 final class Divergences {
-    private final Context context;
+    private final Environment env;
     private long count;
-    private Status.@Nullable Divergence last;
+    private ReplicaStatus.@Nullable Divergence last;
 
-    Divergences(Context context) {
-        this.context = context;
+    Divergences(Environment env) {
+        this.env = env;
     }
 
     void report(Peer peer, KeyInterval keys) {
         count++;
-        last = new Status.Divergence(
-                peer.name(), keys.after(), keys.through(), context.loop().wallMillis());
-        context.report(new Event.Diverged(peer.name(), keys));
+        last = new ReplicaStatus.Divergence(
+                peer.name(), keys.after(), keys.through(), env.loop().wallMillis());
+        env.report(new ReplicaEvent.Diverged(peer.name(), keys));
     }
 
     long count() {
         return count;
     }
 
-    Status.@Nullable Divergence last() {
+    ReplicaStatus.@Nullable Divergence last() {
         return last;
     }
 }

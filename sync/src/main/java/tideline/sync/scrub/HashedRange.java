@@ -17,9 +17,9 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.StoredRecord;
-import tideline.store.RecordCursor;
-import tideline.store.View;
-import tideline.sync.wire.KeyInterval;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.View;
+import tideline.sync.model.KeyInterval;
 import tideline.sync.wire.Message.RangeDigest;
 
 /**

@@ -1,21 +1,21 @@
 package tideline.sync.scrub;
 
 import java.util.Optional;
-import tideline.log.Read;
+import tideline.log.LogRead;
 import tideline.log.SegmentCheck;
-import tideline.sync.Event;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.local.Context;
-import tideline.sync.local.Upkeep;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.retention.LogMaintenance;
 
 /**
  * Reads the sealed segments, oldest first, and then the lineage, over and over. It runs on the lane that repacks, so a
  * file is never replaced under it. The log is only hours long, so each start begins a new pass.
  */
 final class LogScrub {
-    private final Context context;
-    private final Upkeep upkeep;
-    private final Throttle throttle;
+    private final Environment env;
+    private final LogMaintenance logMaintenance;
+    private final ScrubThrottle throttle;
     private long lastSegment;
 
     /** Where the log ended when this pass began. Without that, a pass over a log that grows fast would never end. */
@@ -24,9 +24,9 @@ final class LogScrub {
     private long checkedBytes;
     private long faults;
 
-    LogScrub(Context context, Upkeep upkeep, Throttle throttle) {
-        this.context = context;
-        this.upkeep = upkeep;
+    LogScrub(Environment env, LogMaintenance logMaintenance, ScrubThrottle throttle) {
+        this.env = env;
+        this.logMaintenance = logMaintenance;
         this.throttle = throttle;
         throttle.restFor(throttle.pauseBytes());
     }
@@ -34,10 +34,10 @@ final class LogScrub {
     void advance() {
         if (throttle.isDue()) {
             long after = lastSegment;
-            passEnd = after == 0 ? context.log().extent().end() : passEnd;
+            passEnd = after == 0 ? env.log().extent().end() : passEnd;
             throttle.step(
                     Lane.UPKEEP,
-                    () -> Optional.ofNullable(context.log().checkSegmentAfter(after)),
+                    () -> Optional.ofNullable(env.log().checkSegmentAfter(after)),
                     check -> check.isPresent() ? onChecked(check.get()) : endPass());
         }
     }
@@ -55,19 +55,19 @@ final class LogScrub {
         checkedBytes += check.sizeBytes();
         if (check.condition() != SegmentCheck.Condition.SOUND) {
             faults++;
-            context.report(new Event.LogDamaged(check.end(), check.condition() == SegmentCheck.Condition.REPAIRED));
+            env.report(new ReplicaEvent.LogDamaged(check.end(), check.condition() == SegmentCheck.Condition.REPAIRED));
         }
         if (check.condition() == SegmentCheck.Condition.DAMAGED) {
-            upkeep.discard(new Read.Damaged(check.end()), context::changed);
+            logMaintenance.discard(new LogRead.Damaged(check.end()), env::changed);
         }
         return check.sizeBytes() + (check.end() > passEnd ? endPass() : 0);
     }
 
     private long endPass() {
         lastSegment = 0;
-        context.offloadOptional(Lane.UPKEEP, "scrubbing", context.log()::isLineageSound, sound -> {
+        env.offloadOptional(Lane.UPKEEP, "scrubbing", env.log()::isLineageSound, sound -> {
             if (!sound.orElse(true)) {
-                upkeep.mendLineage(this::onLineageRewritten);
+                logMaintenance.mendLineage(this::onLineageRewritten);
             }
         });
         return throttle.pauseBytes();
@@ -75,6 +75,6 @@ final class LogScrub {
 
     private void onLineageRewritten(boolean rewritten) {
         faults++;
-        context.report(new Event.LineageDamaged(rewritten));
+        env.report(new ReplicaEvent.LineageDamaged(rewritten));
     }
 }

@@ -1,14 +1,14 @@
 package tideline.sync.scrub;
 
 import java.util.List;
-import tideline.store.StoreDamagedException;
-import tideline.sync.Event;
-import tideline.sync.State;
-import tideline.sync.Status;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.local.Context;
-import tideline.sync.local.Room;
-import tideline.sync.local.Upkeep;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.retention.LogMaintenance;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.RangeDeclined;
@@ -32,31 +32,31 @@ public final class Scrubber {
     /** Progress is saved whenever the scrub could have taken this many steps: about every two minutes. */
     private static final int STEPS_BETWEEN_SAVES = 256;
 
-    private final Context context;
+    private final Environment env;
     private final StoreReader store;
     private final Divergences divergences;
     private final LogScrub logScrub;
     private final StoreScrub storeScrub;
     private final ComparisonClient client;
     private final ComparisonServer server;
-    private final Throttle saving;
+    private final ScrubThrottle saving;
     private boolean damageReported;
 
-    public Scrubber(Context context, Upkeep upkeep) {
-        this.context = context;
-        store = new StoreReader(context.store());
-        divergences = new Divergences(context);
-        Progress saved = Progress.load(context.storage().disk());
-        logScrub = new LogScrub(context, upkeep, new Throttle(context, 31 / 64.0));
-        storeScrub = new StoreScrub(context, store, new Throttle(context, 32 / 64.0), saved);
-        client = new ComparisonClient(context, store, new Throttle(context, 1 / 64.0), divergences, saved);
-        server = new ComparisonServer(context, store, divergences);
-        saving = new Throttle(context, 1.0 / STEPS_BETWEEN_SAVES);
+    public Scrubber(Environment env, LogMaintenance logMaintenance) {
+        this.env = env;
+        store = new StoreReader(env.store());
+        divergences = new Divergences(env);
+        ScrubProgress saved = ScrubProgress.load(env.storage().disk());
+        logScrub = new LogScrub(env, logMaintenance, new ScrubThrottle(env, 31 / 64.0));
+        storeScrub = new StoreScrub(env, store, new ScrubThrottle(env, 32 / 64.0), saved);
+        client = new ComparisonClient(env, store, new ScrubThrottle(env, 1 / 64.0), divergences, saved);
+        server = new ComparisonServer(env, store, divergences);
+        saving = new ScrubThrottle(env, 1.0 / STEPS_BETWEEN_SAVES);
         saving.restFor(0);
     }
 
     /** Takes the steps that are due. */
-    public void advance(State state, Peers peers) {
+    public void advance(ReplicaState state, Peers peers) {
         if (isCatchingUp(state)) {
             return;
         }
@@ -66,16 +66,17 @@ public final class Scrubber {
             client.advance(peers::depots);
         }
         if (saving.isDue()) {
-            Progress now = new Progress(storeScrub.position(), client.position(), storeScrub.completedMillis());
+            ScrubProgress now =
+                    new ScrubProgress(storeScrub.position(), client.position(), storeScrub.completedMillis());
             saving.step(
                     Lane.UPKEEP,
-                    () -> Room.suffices(() -> now.save(context.storage().disk())),
+                    () -> DiskRoom.suffices(() -> now.save(env.storage().disk())),
                     _ -> 0);
         }
     }
 
     /** @throws StoreDamagedException once that is the best way to mend the store */
-    public void tick(State state, Peers peers) {
+    public void tick(ReplicaState state, Peers peers) {
         if (store.damage() instanceof StoreDamagedException damage) {
             replaceStoreIfSafe(damage, peers);
         } else if (!isCatchingUp(state)) {
@@ -97,9 +98,9 @@ public final class Scrubber {
         server.forget(peer);
     }
 
-    public Status.Scrub describe() {
+    public ReplicaStatus.Scrub describe() {
         long completedMillis = storeScrub.completedMillis();
-        return new Status.Scrub(
+        return new ReplicaStatus.Scrub(
                 logScrub.checkedBytes() + storeScrub.checkedBytes(),
                 completedMillis == 0 ? null : completedMillis,
                 logScrub.faults(),
@@ -114,16 +115,16 @@ public final class Scrubber {
      * with what it has: a train in a tunnel would otherwise trade one bad block for an empty database.
      */
     private void replaceStoreIfSafe(StoreDamagedException damage, Peers peers) {
-        if (context.log().extent().oldest().isEmpty() || peers.isCutoffHeldByPeer()) {
+        if (env.log().extent().oldest().isEmpty() || peers.isCutoffHeldByPeer()) {
             throw damage;
         }
         if (!damageReported) {
             damageReported = true;
-            context.report(new Event.StoreDamaged(String.valueOf(damage.getMessage())));
+            env.report(new ReplicaEvent.StoreDamaged(String.valueOf(damage.getMessage())));
         }
     }
 
-    private static boolean isCatchingUp(State state) {
-        return state == State.CATCHING_UP || state == State.RESTORING;
+    private static boolean isCatchingUp(ReplicaState state) {
+        return state == ReplicaState.CATCHING_UP || state == ReplicaState.RESTORING;
     }
 }

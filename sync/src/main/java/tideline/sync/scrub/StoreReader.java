@@ -3,9 +3,9 @@ package tideline.sync.scrub;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tideline.store.Store;
-import tideline.store.StoreDamagedException;
-import tideline.store.View;
+import tideline.store.api.Store;
+import tideline.store.api.StoreDamagedException;
+import tideline.store.api.View;
 
 /**
  * Reads the store in the background, from any thread. Damage that a client's read meets stops the replica at once, to

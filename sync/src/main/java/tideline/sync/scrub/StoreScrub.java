@@ -2,25 +2,25 @@ package tideline.sync.scrub;
 
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
-import tideline.store.RecordCursor;
-import tideline.store.View;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.View;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.local.Context;
 
 /** Reads the store in order of key, over and over, which has it verify the checksum of every block. */
 final class StoreScrub {
     /** @param last null at the end of the store */
     private record Step(@Nullable Key last, long sizeBytes) {}
 
-    private final Context context;
+    private final Environment env;
     private final StoreReader store;
-    private final Throttle throttle;
+    private final ScrubThrottle throttle;
     private @Nullable Key after;
     private long completedMillis;
     private long checkedBytes;
 
-    StoreScrub(Context context, StoreReader store, Throttle throttle, Progress saved) {
-        this.context = context;
+    StoreScrub(Environment env, StoreReader store, ScrubThrottle throttle, ScrubProgress saved) {
+        this.env = env;
         this.store = store;
         this.throttle = throttle;
         after = saved.scrubbed();
@@ -31,7 +31,7 @@ final class StoreScrub {
     void advance() {
         if (throttle.isDue()) {
             Key from = after;
-            int maxBytes = context.tuning().readBytes();
+            int maxBytes = env.tuning().readBytes();
             throttle.step(
                     Lane.BULK,
                     () -> store.read(view -> readStep(view, from, maxBytes)),
@@ -59,7 +59,7 @@ final class StoreScrub {
         if (after != null) {
             return step.sizeBytes();
         }
-        completedMillis = context.loop().wallMillis();
+        completedMillis = env.loop().wallMillis();
         return step.sizeBytes() + throttle.pauseBytes();
     }
 

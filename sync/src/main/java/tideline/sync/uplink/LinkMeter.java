@@ -29,7 +29,7 @@ final class LinkMeter {
     private final CapacityEstimator backlogs = new CapacityEstimator();
 
     /** By peer, those that have left the schedule but whose last messages are still arriving. */
-    private final Map<String, Backlog> draining = new LinkedHashMap<>();
+    private final Map<String, ScheduledBacklog> draining = new LinkedHashMap<>();
 
     private long periodStartMillis;
     private long periodStartSentBytes;
@@ -49,30 +49,32 @@ final class LinkMeter {
         periodStartMillis = nowMillis;
     }
 
-    void onJoined(Backlog backlog) {
+    void onJoined(ScheduledBacklog backlog) {
         draining.remove(backlog.sender.peer().name());
     }
 
-    void onLeft(Backlog backlog) {
+    void onLeft(ScheduledBacklog backlog) {
         draining.put(backlog.sender.peer().name(), backlog);
     }
 
     /** @param keepingUp how many live streams are not among the scheduled */
-    void endPeriod(List<Backlog> scheduled, int keepingUp, long nowMillis) {
+    void endPeriod(List<ScheduledBacklog> scheduled, int keepingUp, long nowMillis) {
         long periodMillis = Math.max(1, nowMillis - periodStartMillis);
         long sent = sentBytes.getAsLong() - periodStartSentBytes;
         sentBytesPerSecond = (2 * sentBytesPerSecond + 1000 * sent / periodMillis) / 3;
         periodStartSentBytes += sent;
         periodStartMillis = nowMillis;
 
-        List<Backlog> all = new ArrayList<>(scheduled);
+        List<ScheduledBacklog> all = new ArrayList<>(scheduled);
         all.addAll(draining.values());
         all.forEach(backlog -> backlog.measure(periodMillis));
         draining.values().removeIf(backlog -> backlog.bytesPerSecond() == 0 || backlog.isUrgent());
 
-        List<Backlog> urgent = all.stream().filter(Backlog::isUrgent).toList();
+        List<ScheduledBacklog> urgent =
+                all.stream().filter(ScheduledBacklog::isUrgent).toList();
         urgentStreams = urgent.size();
-        double latest = urgent.stream().mapToDouble(Backlog::bytesPerSecond).sum();
+        double latest =
+                urgent.stream().mapToDouble(ScheduledBacklog::bytesPerSecond).sum();
         urgentBytesPerSecond = urgent.isEmpty() ? 0 : Math.max(latest, (2 * urgentBytesPerSecond + latest) / 3);
         estimateFrom(all.stream().filter(backlog -> !backlog.isUrgent()).toList());
 
@@ -128,14 +130,15 @@ final class LinkMeter {
         return backlogs.capacity() + urgentBytesPerSecond;
     }
 
-    private void estimateFrom(List<Backlog> measured) {
+    private void estimateFrom(List<ScheduledBacklog> measured) {
         double total = 0;
         double squares = 0;
-        for (Backlog backlog : measured) {
+        for (ScheduledBacklog backlog : measured) {
             total += backlog.bytesPerSecond();
             squares += backlog.bytesPerSecond() * backlog.bytesPerSecond();
         }
-        List<Backlog> steady = measured.stream().filter(Backlog::ranWholePeriod).toList();
+        List<ScheduledBacklog> steady =
+                measured.stream().filter(ScheduledBacklog::ranWholePeriod).toList();
         if (total > 0 && !steady.isEmpty()) {
             backlogs.add(new CapacityEstimator.Sample(total, squares / total));
         }

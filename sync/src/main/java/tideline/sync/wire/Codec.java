@@ -3,23 +3,25 @@ package tideline.sync.wire;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
-import tideline.sync.Role;
-import tideline.sync.State;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.model.TransferPlan;
 import tideline.sync.wire.Message.Ack;
 import tideline.sync.wire.Message.Ancestry;
 import tideline.sync.wire.Message.AncestryWanted;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
-import tideline.sync.wire.Message.Common;
+import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.End;
@@ -28,10 +30,11 @@ import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
-import tideline.sync.wire.Message.Holding;
-import tideline.sync.wire.Message.Joined;
 import tideline.sync.wire.Message.KeyReached;
+import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.MembershipUpdate;
 import tideline.sync.wire.Message.Offer;
+import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Queued;
@@ -40,10 +43,9 @@ import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.Revoked;
-import tideline.sync.wire.Message.Ruling;
 import tideline.sync.wire.Message.SnapshotSent;
-import tideline.sync.wire.Message.Stance;
 import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Message.Writes;
@@ -64,7 +66,7 @@ public final class Codec {
 
     private final Maps sent = new Maps();
     private final Maps received = new Maps();
-    private int version = Versions.NEWEST;
+    private int version = ProtocolVersions.NEWEST;
 
     /** The newest maps that have crossed in one direction. */
     private static final class Maps {
@@ -93,24 +95,24 @@ public final class Codec {
 
     /** The parts of one frame. Blocks and chunks are parts of their own, so they are not copied. */
     public byte[][] encode(Message message) {
-        if (Versions.introducing(message.getClass()) > version) {
+        if (ProtocolVersions.introducing(message.getClass()) > version) {
             throw new IllegalStateException("%s on a link of version %d".formatted(message.getClass(), version));
         }
         ByteWriter out = new ByteWriter();
         List<byte[]> payload = List.of();
         switch (message) {
             case Hello m -> {
-                Versions.write(m.version(), out.oneByte('H'));
+                ProtocolVersions.write(m.version(), out.oneByte('H'));
                 out.string(m.name()).oneByte(m.role().ordinal());
                 m.membership().writeTo(out.fixedLong(m.instance()));
             }
-            case Joined m -> m.membership().writeTo(out.oneByte('J'));
+            case MembershipUpdate m -> m.membership().writeTo(out.oneByte('J'));
             case Refusal m -> out.oneByte('!').string(m.reason());
-            case Holding m -> {
+            case MapAnnouncement m -> {
                 writeNewest(m.newest(), out.oneByte('M'));
                 out.bool(m.restoring()).bool(m.urgent()).bool(m.needsSnapshot());
             }
-            case Common m -> {
+            case CommonHeads m -> {
                 m.heads().writeChanges(received.first(), out.oneByte('C'));
                 m.yours().writeTo(out);
             }
@@ -119,7 +121,7 @@ public final class Codec {
                         .signedLong(m.sentMillis())
                         .signedLong(m.echoMillis())
                         .signedLong(m.wallMillis());
-                writeStance(m.stance(), out.varLong(m.logEnd()).varLong(m.unsentWrites()));
+                writeStance(m.status(), out.varLong(m.logEnd()).varLong(m.unsentWrites()));
             }
             case Request m -> {
                 writeNewest(m.newest(), out.oneByte('R').varLong(m.stream()));
@@ -134,7 +136,7 @@ public final class Codec {
             case Ack m -> out.oneByte('A').varLong(m.stream()).varLong(m.messages());
             case Cancel m -> out.oneByte('X').varLong(m.stream());
             case AncestryWanted m -> out.oneByte('?').varLong(m.stream()).list(m.heads(), Tag::writeTo);
-            case Ruling m -> {
+            case VerdictReply m -> {
                 out.oneByte('V').varLong(m.stream()).oneByte(m.verdict().kind().ordinal());
                 out.varLong(m.verdict().missingWrites())
                         .varLong(m.relayedWrites())
@@ -204,10 +206,10 @@ public final class Codec {
         ByteReader in = new ByteReader(frame);
         Message message = switch (in.oneByte()) {
             case 'H' -> readHello(in);
-            case 'J' -> new Joined(Membership.readFrom(in));
+            case 'J' -> new MembershipUpdate(Membership.readFrom(in));
             case '!' -> new Refusal(in.string());
-            case 'M' -> new Holding(readNewest(in), in.bool(), in.bool(), in.bool());
-            case 'C' -> new Common(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
+            case 'M' -> new MapAnnouncement(readNewest(in), in.bool(), in.bool(), in.bool());
+            case 'C' -> new CommonHeads(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
             case 'B' ->
                 new Heartbeat(in.signedLong(), in.signedLong(), in.signedLong(), count(in), count(in), readStance(in));
             case 'R' ->
@@ -216,14 +218,14 @@ public final class Codec {
             case 'A' -> new Ack(count(in), count(in));
             case 'X' -> new Cancel(count(in));
             case '?' -> new AncestryWanted(count(in), in.list(Tag::readFrom));
-            case 'V' -> new Ruling(count(in), readVerdict(in), count(in), count(in), in.bool());
+            case 'V' -> new VerdictReply(count(in), readVerdict(in), count(in), count(in), in.bool());
             case 'W' -> new Writes(count(in), count(in), in.bool(), readBlocks(in));
             case 'O' ->
                 new Offer(count(in), in.fixedLong(), readMap(received.last, in), readMap(received.last, in), count(in));
             case 'S' -> new Chunk(count(in), count(in), in.raw(in.remaining()));
-            case 'a' -> new Resume(count(in), Progress.readFrom(received.last, in), in.bool());
-            case 'b' -> new PlanChosen(count(in), readEnum(in, Plan.values()));
-            case 'c' -> new KeyReached(count(in), Progress.readKey(in));
+            case 'a' -> new Resume(count(in), TransferProgress.readFrom(received.last, in), in.bool());
+            case 'b' -> new PlanChosen(count(in), readEnum(in, TransferPlan.values()));
+            case 'c' -> new KeyReached(count(in), TransferProgress.readKey(in));
             case 'd' -> new EstimateWanted(count(in), readMap(received.last, in), DeltaCost.readFrom(in));
             case 'e' ->
                 new Estimate(count(in), readEnum(in, Estimate.Decision.values()), count(in), count(in), count(in));
@@ -243,7 +245,8 @@ public final class Codec {
             default -> throw new MalformedException("unknown kind of message");
         };
         in.expectEnd();
-        MalformedException.unless(Versions.introducing(message.getClass()) <= version, "message from a later version");
+        MalformedException.unless(
+                ProtocolVersions.introducing(message.getClass()) <= version, "message from a later version");
         return message;
     }
 
@@ -271,23 +274,23 @@ public final class Codec {
 
     private static Hello readHello(ByteReader in) {
         return new Hello(
-                Versions.read(in),
+                ProtocolVersions.read(in),
                 Clock.readWriter(in),
                 readEnum(in, Role.values()),
                 in.fixedLong(),
                 Membership.readFrom(in));
     }
 
-    private static void writeStance(Stance stance, ByteWriter out) {
-        out.oneByte(stance.state().ordinal()).bool(stance.cutOff()).bool(stance.wantsStream());
-        out.list(stance.lacks(), (lack, _) -> lack.witness().writeTo(out.varLong(lack.hops())));
+    private static void writeStance(PeerStatus status, ByteWriter out) {
+        out.oneByte(status.state().ordinal()).bool(status.cutOff()).bool(status.wantsStream());
+        out.list(status.lags(), (lag, _) -> lag.witness().writeTo(out.varLong(lag.hops())));
 
-        out.varLong(stance.newFleetRadius()).fixedInt(stance.root());
+        out.varLong(status.newFleetRadius()).fixedInt(status.root());
     }
 
-    private static Stance readStance(ByteReader in) {
-        return new Stance(
-                readEnum(in, State.values()),
+    private static PeerStatus readStance(ByteReader in) {
+        return new PeerStatus(
+                readEnum(in, ReplicaState.values()),
                 in.bool(),
                 in.bool(),
                 readLacks(in),
@@ -295,11 +298,11 @@ public final class Codec {
                 in.fixedInt());
     }
 
-    private static List<Lack> readLacks(ByteReader in) {
-        List<Lack> lacks = new ArrayList<>();
-        for (long left = in.upTo(Lack.MOST_IN_A_HEARTBEAT); left > 0; left--) {
-            int hops = (int) in.upTo(Lack.MAX_HOPS);
-            lacks.add(new Lack(Tag.readFrom(in), hops));
+    private static List<UpstreamLag> readLacks(ByteReader in) {
+        List<UpstreamLag> lacks = new ArrayList<>();
+        for (long left = in.upTo(UpstreamLag.MOST_IN_A_HEARTBEAT); left > 0; left--) {
+            int hops = (int) in.upTo(UpstreamLag.MAX_HOPS);
+            lacks.add(new UpstreamLag(Tag.readFrom(in), hops));
         }
         return lacks;
     }

@@ -1,9 +1,10 @@
 package tideline.sync.wire;
 
 import java.util.function.Supplier;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
+import tideline.sync.model.KeyInterval;
 import tideline.sync.wire.Message.CompareRange;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.RangeDeclined;

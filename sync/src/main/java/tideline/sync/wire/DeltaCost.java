@@ -1,7 +1,7 @@
 package tideline.sync.wire;
 
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 
 /**
  * What a receiver has measured of a delta, for the source to decide on compacting by.

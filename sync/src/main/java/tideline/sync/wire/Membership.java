@@ -5,9 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
-import tideline.clock.MalformedException;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 
 /**
  * What a replica knows of its fleet. Members pool this, so it only grows.

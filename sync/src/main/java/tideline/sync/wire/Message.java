@@ -2,16 +2,18 @@ package tideline.sync.wire;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.Key;
-import tideline.sync.Role;
-import tideline.sync.State;
+import tideline.sync.model.KeyInterval;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.model.TransferPlan;
 
 /**
  * All that replicas say to each other. docs/protocol.md gives the order.
@@ -27,7 +29,7 @@ public sealed interface Message {
     record Hello(int version, String name, Role role, long instance, Membership membership) implements Message {}
 
     /** The sender's membership has changed since it last said. */
-    record Joined(Membership membership) implements Message {}
+    record MembershipUpdate(Membership membership) implements Message {}
 
     record Refusal(String reason) implements Message {
         /** The peer's words, made safe for a log. */
@@ -42,23 +44,25 @@ public sealed interface Message {
      * @param urgent whether the receiver is behind from the moment it hears this, rather than after the usual grace
      * @param needsSnapshot whether the receiver was below the sender's cutoff when it last sent its own map
      */
-    record Holding(ClockMap newest, boolean restoring, boolean urgent, boolean needsSnapshot) implements Message {}
+    record MapAnnouncement(ClockMap newest, boolean restoring, boolean urgent, boolean needsSnapshot)
+            implements Message {}
 
     /**
-     * The answer to the first {@link Holding}. It spares the receiver from asking for the lineage of every writer that
+     * The answer to the first {@link MapAnnouncement}. It spares the receiver from asking for the lineage of every writer that
      * restarted while the two were apart.
      *
      * @param heads those of the receiver's heads that the sender holds
      * @param yours the receiver's own writes that the sender holds
      */
-    record Common(ClockMap heads, ClockMap yours) implements Message {}
+    record CommonHeads(ClockMap heads, ClockMap yours) implements Message {}
 
     /**
      * @param echoMillis the receiver's last {@code sentMillis}, plus the time since it arrived. By the receiver's own
      *     clock this heartbeat left no earlier, however long it then sat in a buffer.
      * @param logEnd the position that the sender's log has reached
      */
-    record Heartbeat(long sentMillis, long echoMillis, long wallMillis, long logEnd, long unsentWrites, Stance stance)
+    record Heartbeat(
+            long sentMillis, long echoMillis, long wallMillis, long logEnd, long unsentWrites, PeerStatus status)
             implements Message {}
 
     /**
@@ -69,7 +73,13 @@ public sealed interface Message {
      * @param newFleetRadius every depot within this many links of the sender is restoring, and has heard from its peers
      * @param root a hash of the name at the top of the sender's tree
      */
-    record Stance(State state, boolean cutOff, boolean wantsStream, List<Lack> lacks, int newFleetRadius, int root) {}
+    record PeerStatus(
+            ReplicaState state,
+            boolean cutOff,
+            boolean wantsStream,
+            List<UpstreamLag> lags,
+            int newFleetRadius,
+            int root) {}
 
     /** Part of a check that two replicas show the same records. A link has one at a time in each direction. */
     sealed interface Comparison extends Message {}
@@ -86,7 +96,7 @@ public sealed interface Message {
     @Since(3)
     record RangeDigest(@Nullable Key through, long sum, List<Long> changed) implements Comparison {}
 
-    /** In place of a {@link RangeDigest}: the request's map is so old that the sender has reclaimed removals beyond it. */
+    /** In place of a {@link RangeDigest}: the request's map is so old that the sender has reclaimed tombstones beyond it. */
     @Since(3)
     record RangeDeclined() implements Comparison {}
 
@@ -118,7 +128,7 @@ public sealed interface Message {
             return new Continuation(PrefixHeld.readFrom(in), in.sized(), List.of(in.raw(in.remaining())));
         }
     }
-    /** From a depot to a train, which answers with a {@link Holding} if its map has changed. */
+    /** From a depot to a train, which answers with a {@link MapAnnouncement} if its map has changed. */
     @Since(3)
     record ReclaimedMap(ClockMap map) implements Message {}
 
@@ -190,7 +200,7 @@ public sealed interface Message {
     record Arrived(long bytes) implements Message {}
 
     /**
-     * Asks, after the greetings and in place of a {@link Holding}, how long a train with this map would wait.
+     * Asks, after the greetings and in place of a {@link MapAnnouncement}, how long a train with this map would wait.
      *
      * @param awaited what its own depot has announced. Only a depot that holds all of it answers.
      */
@@ -219,7 +229,7 @@ public sealed interface Message {
      * @param compacted whether it wants a snapshot even if the log covers its gap
      */
     @Since(3)
-    record Resume(long stream, Progress progress, boolean compacted) implements ToSource {}
+    record Resume(long stream, TransferProgress progress, boolean compacted) implements ToSource {}
 
     /** Asks, in the middle of a delta that seems too slow, whether the rest should come compacted. */
     @Since(3)
@@ -244,7 +254,8 @@ public sealed interface Message {
      * @param relayedWrites how many of the missing writes are not the source's own
      * @param busy sent a train of version 2 to its next depot. It is now always false, and ignored: see {@link Queued}.
      */
-    record Ruling(long stream, Verdict verdict, long relayedWrites, long logEnd, boolean busy) implements ToRequester {}
+    record VerdictReply(long stream, Verdict verdict, long relayedWrites, long logEnd, boolean busy)
+            implements ToRequester {}
 
     /**
      * @param through with these, the requester has all that the source's log holds before this position
@@ -262,9 +273,9 @@ public sealed interface Message {
     @Since(3)
     record KeyReached(long stream, byte[] key) implements ToRequester {}
 
-    /** Answers a {@link Resume}, just before the {@link Ruling}. */
+    /** Answers a {@link Resume}, just before the {@link VerdictReply}. */
     @Since(3)
-    record PlanChosen(long stream, Plan plan) implements ToRequester {}
+    record PlanChosen(long stream, TransferPlan plan) implements ToRequester {}
 
     /** The source's decision on an {@link EstimateWanted}. The figures are 0 if it did not get as far as them. */
     @Since(3)

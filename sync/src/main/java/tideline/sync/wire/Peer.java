@@ -1,7 +1,8 @@
 package tideline.sync.wire;
 
 import java.util.OptionalLong;
-import tideline.sync.Role;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.Role;
 
 /** The other end of a link, as the streams on it see it. */
 public interface Peer {
@@ -20,7 +21,7 @@ public interface Peer {
 
     /** Whether this link's version has that kind of message. */
     default boolean canTake(Class<? extends Message> kind) {
-        return Versions.introducing(kind) <= version();
+        return ProtocolVersions.introducing(kind) <= version();
     }
 
     /** @throws IllegalStateException unless the peer {@link #canTake} it */

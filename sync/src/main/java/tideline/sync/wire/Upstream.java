@@ -3,10 +3,10 @@ package tideline.sync.wire;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import tideline.clock.ByteReader;
-import tideline.clock.ByteWriter;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
-import tideline.clock.MalformedException;
 
 /**
  * The way by which the fleet's writes reach a train among its neighbours, as in a path-vector routing protocol.

@@ -8,33 +8,35 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.MalformedException;
 import tideline.clock.Tag;
 import tideline.record.Key;
-import tideline.sync.Role;
-import tideline.sync.State;
+import tideline.sync.model.KeyInterval;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 
 /** The input is one link's frames, each after a byte of length. Set JAZZER_FUZZ=1 to search beyond the seeds. */
 class CodecFuzzTest {
     static Stream<byte[]> seeds() {
         var membership = new Membership(Membership.Stage.FOUNDED, "north", List.of(6L));
-        var stance = new Message.Stance(State.CURRENT, false, true, List.of(), 0, 9);
+        var status = new Message.PeerStatus(ReplicaState.CURRENT, false, true, List.of(), 0, 9);
         ClockMap map = ClockMap.of(List.of(new Tag(1, 20), new Tag(2, 300)));
         return Stream.of(
                 link(
-                        new Message.Hello(Versions.NEWEST, "train-17", Role.TRAIN, 3, membership),
-                        new Message.Joined(membership),
-                        new Message.Holding(map, false, true, false),
-                        new Message.Common(map, ClockMap.EMPTY),
+                        new Message.Hello(ProtocolVersions.NEWEST, "train-17", Role.TRAIN, 3, membership),
+                        new Message.MembershipUpdate(membership),
+                        new Message.MapAnnouncement(map, false, true, false),
+                        new Message.CommonHeads(map, ClockMap.EMPTY),
                         new Message.Request(1, map, map, 0, 0)),
                 link(
                         new Message.CompareRange(new KeyInterval(null, new Key("notes", "é")), map),
                         new Message.RangeDigest(new Key("notes", "a"), -1, List.of(7L, 8L)),
                         new Message.RangeDiffers()),
                 link(
-                        new Message.Heartbeat(5, 4, 1_000, 9, 0, stance),
+                        new Message.Heartbeat(5, 4, 1_000, 9, 0, status),
                         new Message.Revoked(7, List.of(new byte[] {1})),
                         new Message.Refusal("another fleet")),
                 link(

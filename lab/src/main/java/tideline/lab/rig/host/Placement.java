@@ -17,8 +17,8 @@ import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.rig.scenario.Layout;
 import tideline.lab.rig.scenario.Scenario;
-import tideline.server.certs.Authority;
-import tideline.sync.Role;
+import tideline.server.certs.CertificateAuthority;
+import tideline.sync.model.Role;
 
 /**
  * Where the replicas of a run are. The hosts agree on it without talking: a host's n-th replica listens for links on
@@ -36,7 +36,7 @@ public record Placement(
         boolean depotsAlone,
         Path data,
         Releases releases,
-        @Nullable Authority authority) {
+        @Nullable CertificateAuthority authority) {
     public Placement {
         Objects.checkIndex(index, hosts.size());
     }

@@ -14,7 +14,7 @@ import tideline.lab.rig.history.Entry.Received;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.Entry.Served;
 import tideline.lab.rig.scenario.Layout;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /** Takes down what one replica costs, adding up its counters across restarts. */
 final class Sampler {

@@ -3,7 +3,7 @@ package tideline.lab.rig.scenario;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.Shape;
-import tideline.sync.Role;
+import tideline.sync.model.Role;
 
 /**
  * One action on one replica.

@@ -1,0 +1,34 @@
+package tideline.base.budget;
+
+/**
+ * The one division of the disk that derived data may use: whatever can be made or fetched again. As the disk fills,
+ * the shares stop growing in this order, the most easily spared first. See {@link DiskBudget} for when it is full.
+ */
+public enum DiskShare {
+    /** Their pages, and the copies of recent flushes. */
+    PREPARED_SNAPSHOTS(25, 9L << 30, 1 << 30),
+
+    ANSWER_SPOOLS(4, 2L << 30, 256 << 20),
+    BODY_SPOOLS(4, 2L << 30, 256 << 20),
+    INDEXES(30, Long.MAX_VALUE, 128 << 20);
+
+    private final int percent;
+    private final long capBytes;
+    private final long keepFreeBytes;
+
+    DiskShare(int percent, long capBytes, long keepFreeBytes) {
+        this.percent = percent;
+        this.capBytes = capBytes;
+        this.keepFreeBytes = keepFreeBytes;
+    }
+
+    /** The most that it may hold, on a disk of this size. */
+    public long bytesOf(long diskBytes) {
+        return Math.min(capBytes, diskBytes / 100 * percent);
+    }
+
+    /** It may not grow while less than this is free. */
+    public long keepFreeBytes() {
+        return keepFreeBytes;
+    }
+}

@@ -1,0 +1,84 @@
+package tideline.base.budget;
+
+import java.util.Locale;
+
+/**
+ * Every limit on what a client sends. A valid write of a record is refused only by a full disk. Anything else gets a
+ * small limit here, in preference to machinery that would cope with more. A test holds this table to docs/limits.md.
+ */
+public enum Limit {
+    REQUEST_LINE_BYTES(16 << 10, 414, "A request line may have %s bytes. Shorten it."),
+    HEADER_BYTES(16 << 10, 431, "A request's headers may have %s bytes. Send fewer."),
+    HEADERS(100, 431, "A request may have %s headers. Send fewer."),
+
+    ENTITY_TAGS(16, 400, "If-Match may list %s ETags. Send fewer."),
+    CONDITIONAL_RECORD_BYTES(
+            32 << 20,
+            413,
+            "The records that one request puts conditions on may hold %s bytes, with 80 more for each field."
+                    + " Split the request, or leave out the condition."),
+    HEAVY_CONDITIONAL_WRITES(
+            128,
+            503,
+            "This replica has %s requests under way whose conditions cover many or large records."
+                    + " Try again, or split the request."),
+
+    QUERY_BYTES(256 << 10, 413, "A query may have %s bytes. Split it."),
+    QUERY_VALUES(40_000, 400, "A query may hold %s JSON values. Split it."),
+    QUERY_DEPTH(64, 400, "JSON in a query may be nested %s deep. Flatten it."),
+    QUERY_CONDITIONS(256, 400, "A selector may have %s conditions. Use $in for a list of values."),
+    PATH_PARTS(64, 400, "A field's path may have %s parts. Shorten it."),
+    SORT_FIELDS(8, 400, "A query may sort by %s fields. Sort by fewer."),
+    BOOKMARK_VALUE_BYTES(
+            4 << 10,
+            409,
+            "A bookmark holds sort values of up to %s bytes. This one only names its record, which has since"
+                    + " changed. Start again from the first page."),
+
+    INDEXES(16, 400, "A fleet may have %s indexes. Drop one first."),
+    INDEX_FIELDS(8, 400, "An index may have %s fields. Give fewer."),
+    INDEX_DEFINITION_BYTES(16 << 10, 413, "An index's definition may have %s bytes. Use shorter names."),
+
+    READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
+    WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
+    LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),
+    FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
+    LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later.");
+
+    private final int max;
+    private final int status;
+    private final String advice;
+
+    Limit(int max, int status, String advice) {
+        this.max = max;
+        this.status = status;
+        this.advice = advice;
+    }
+
+    /** Inclusive. */
+    public int max() {
+        return max;
+    }
+
+    /** The HTTP status of a refusal: 503 if the same request may succeed later, and otherwise a 4xx. */
+    public int status() {
+        return status;
+    }
+
+    /** What a client that has passed the limit is told. */
+    public String explanation() {
+        return advice.formatted(String.format(Locale.ROOT, "%,d", max)) + " (The limit is '" + this + "'.)";
+    }
+
+    /** @throws LimitExceededException if the amount is over the limit */
+    public void require(long amount) {
+        if (amount > max) {
+            throw new LimitExceededException(this);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,14 @@
+package tideline.base.bytes;
+
+import java.util.zip.CRC32C;
+
+public final class Checksums {
+    private Checksums() {}
+
+    /** The CRC-32C of the bytes from {@code from} up to, but not including, {@code until}. */
+    public static int of(byte[] bytes, int from, int until) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, from, until - from);
+        return (int) crc.getValue();
+    }
+}

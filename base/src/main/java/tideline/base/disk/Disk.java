@@ -1,0 +1,76 @@
+package tideline.base.disk;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One flat folder of files, real or simulated. Safe for use by several threads.
+ *
+ * <p>A crash may lose or tear whatever was written since a file's last {@link File#sync}, and undo whatever was
+ * created, renamed or deleted since the last {@link #syncFolder}. Lack of room throws {@link DiskFullException}, and
+ * any other failure {@link java.io.UncheckedIOException}.
+ */
+public interface Disk {
+    /** Ends the name of a file that {@link #replace} has not finished. */
+    String DRAFT = ".new";
+
+    /** Creates the file if it is not there. */
+    File open(String name);
+
+    /** Null if the file is not there. */
+    @Nullable
+    File openToRead(String name);
+
+    /** In ascending order. */
+    List<String> list();
+
+    /** Atomic, and replaces any file of the new name. */
+    void rename(String from, String to);
+
+    /** Does nothing if there is no such file. Handles that are open stay readable. */
+    void delete(String name);
+
+    void syncFolder();
+
+    long usableBytes();
+
+    /** The whole of a small file, or null if it is not there. */
+    default byte @Nullable [] readAll(String name) {
+        try (File file = openToRead(name)) {
+            return file == null ? null : file.read(0, Math.toIntExact(file.size()));
+        }
+    }
+
+    /** Replaces a small file, durably. A crash leaves the old contents or the new. */
+    default void replace(String name, byte[] contents) {
+        String draft = name + DRAFT;
+        try (File file = open(draft)) {
+            file.truncate(0);
+            file.write(0, contents);
+            file.sync();
+        } catch (DiskFullException full) {
+            delete(draft);
+            throw full;
+        }
+        rename(draft, name);
+        syncFolder();
+    }
+
+    interface File extends AutoCloseable {
+        long size();
+
+        /** Shorter than asked only at the end of the file. */
+        byte[] read(long offset, int length);
+
+        /** On a full disk, some of the bytes may have been written. */
+        void write(long offset, byte[] bytes);
+
+        void truncate(long size);
+
+        /** If this fails, nothing can be assumed about the unsynced data, even after a later success. */
+        void sync();
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,178 @@
+package tideline.base.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A real folder. Interrupting a thread closes the file that it is using, and no other. */
+public final class FileDisk implements Disk {
+    /** The JDK keeps a native buffer for each thread, as large as the largest transfer that it ever made. */
+    private static final int MOST_TRANSFER_BYTES = 256 << 10;
+
+    private final Path folder;
+
+    private interface Io<T> {
+        T run() throws IOException;
+    }
+
+    /** Creates the folder if it is not there, durably. */
+    public FileDisk(Path folder) {
+        this.folder = folder.toAbsolutePath();
+        createDurably(this.folder);
+    }
+
+    @Override
+    public File open(String name) {
+        return attempt(() -> new RealFile(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE)));
+    }
+
+    @Override
+    public @Nullable File openToRead(String name) {
+        try {
+            return new RealFile(FileChannel.open(folder.resolve(name), READ));
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    @Override
+    public List<String> list() {
+        return attempt(() -> {
+            try (Stream<Path> files = Files.list(folder)) {
+                return files.map(file -> file.getFileName().toString()).sorted().toList();
+            }
+        });
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        attempt(() -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void delete(String name) {
+        attempt(() -> Files.deleteIfExists(folder.resolve(name)));
+    }
+
+    @Override
+    public void syncFolder() {
+        sync(folder);
+    }
+
+    @Override
+    public long usableBytes() {
+        return folder.toFile().getUsableSpace();
+    }
+
+    private void createDurably(Path path) {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(path)) {
+            createDurably(parent);
+            attempt(() -> Files.createDirectories(path));
+            sync(parent);
+        }
+    }
+
+    private static void sync(Path directory) {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot fsync " + directory, failure);
+        }
+    }
+
+    private <T> T attempt(Io<T> io) {
+        try {
+            return io.run();
+        } catch (IOException failure) {
+            // Java hides errno, and the message may be in any language, so the free space is a second witness.
+            String message = String.valueOf(failure.getMessage());
+            boolean full = message.contains("No space left")
+                    || message.contains("quota exceeded")
+                    || (Files.isDirectory(folder) && usableBytes() == 0);
+            throw full ? new DiskFullException("no room in " + folder, failure) : new UncheckedIOException(failure);
+        }
+    }
+
+    private final class RealFile implements File {
+        private final FileChannel channel;
+
+        RealFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public long size() {
+            return attempt(channel::size);
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            byte[] bytes = new byte[length];
+            int done = 0;
+            try {
+                while (done < length) {
+                    int count = channel.read(slice(bytes, done), offset + done);
+                    if (count < 0) {
+                        return Arrays.copyOf(bytes, done);
+                    }
+                    done += count;
+                }
+                return bytes;
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+
+        @Override
+        public void write(long offset, byte[] bytes) {
+            for (int done = 0; done < bytes.length; ) {
+                int from = done;
+                done += attempt(() -> channel.write(slice(bytes, from), offset + from));
+            }
+        }
+
+        @Override
+        public void truncate(long size) {
+            attempt(() -> channel.truncate(size));
+        }
+
+        /** Never reported as a full disk, even if that was the cause: it is not safe to try again. */
+        @Override
+        public void sync() {
+            try {
+                channel.force(false);
+            } catch (IOException failure) {
+                throw new UncheckedIOException("cannot fsync a file in " + folder, failure);
+            }
+        }
+
+        @Override
+        public void close() {
+            try {
+                channel.close();
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+
+        private static ByteBuffer slice(byte[] bytes, int from) {
+            return ByteBuffer.wrap(bytes, from, Math.min(bytes.length - from, MOST_TRANSFER_BYTES));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package tideline.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+import tideline.base.disk.DiskFullException;
+import tideline.cli.data.BackupCommand;
+import tideline.cli.data.ConflictsCommand;
+import tideline.cli.data.ExportCommand;
+import tideline.cli.data.GetCommand;
+import tideline.cli.data.ImportCommand;
+import tideline.cli.data.IndexCommand;
+import tideline.cli.data.QueryCommand;
+import tideline.cli.data.ScanCommand;
+import tideline.cli.data.StatusCommand;
+import tideline.cli.data.WriteCommand;
+import tideline.cli.folder.RestoreCommand;
+import tideline.cli.folder.SalvageCommand;
+import tideline.cli.folder.VerifyCommand;
+import tideline.cli.serve.CertsCommand;
+import tideline.cli.serve.ServeCommand;
+import tideline.log.LogDamagedException;
+import tideline.log.UnknownFormatException;
+import tideline.server.StartupException;
+import tideline.server.text.Units;
+
+/** The {@code tideline} command. It exits with 0 on success, 1 on failure, and 2 if it was called wrongly. */
+@Command(
+        name = "tideline",
+        description = "A replicated database whose copies keep taking writes while they are cut off.",
+        footer = {
+            "  prepare    Makes the cache with which replicas start sooner and share memory.",
+            "%nIn a source tree also:",
+            "  demo       Runs a small fleet through tunnels, and checks that it converges.",
+            "  bench      Measures catch-up, storms and local writes.",
+            "  rig        Breaks a fleet of real processes, and checks the promises.",
+            "  simulate   Runs the protocol on virtual time, network and disk.",
+            "  example    Shows the Java client at work: a tunnel, and a conflict.",
+            "  ycsb       Runs YCSB's workloads A to F against a small fleet."
+        })
+public final class TidelineCommand {
+    private static final List<Class<?>> COMMANDS = List.of(
+            ServeCommand.class,
+            CertsCommand.class,
+            StatusCommand.class,
+            GetCommand.class,
+            WriteCommand.Put.class,
+            WriteCommand.Patch.class,
+            WriteCommand.Delete.class,
+            ScanCommand.class,
+            QueryCommand.class,
+            IndexCommand.class,
+            ConflictsCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            VerifyCommand.class,
+            SalvageCommand.class);
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    public static void main(String[] args) {
+        System.exit(commandLine(args).execute(args));
+    }
+
+    /** Has only the command that the arguments name, if they name one: setting up all of them slows every start. */
+    public static CommandLine commandLine(String... args) {
+        var tideline = new CommandLine(new TidelineCommand());
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0
+                        && args[0].equals(command.getAnnotation(Command.class).name()))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(tideline::addSubcommand);
+        return tideline.registerConverter(Duration.class, TidelineCommand::duration)
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(TidelineCommand::misused)
+                .setExecutionExceptionHandler(TidelineCommand::failed);
+    }
+
+    private static Duration duration(String text) {
+        try {
+            return Units.duration(text);
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+
+    private static int misused(ParameterException misuse, String[] args) {
+        CommandLine command = misuse.getCommandLine();
+        command.getErr().println("tideline: " + misuse.getMessage());
+        UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+        command.getErr().println("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    /** What the user can mend gets one line. Anything else is a bug, and keeps its stack trace. */
+    private static int failed(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        String message = switch (failure) {
+            case FileSystemException _ -> failure.toString();
+            case IOException _,
+                    UncheckedIOException _,
+                    GeneralSecurityException _,
+                    StartupException _,
+                    DiskFullException _,
+                    LogDamagedException _,
+                    UnknownFormatException _,
+                    IllegalArgumentException _ ->
+                Objects.requireNonNullElseGet(failure.getMessage(), failure::toString);
+            default -> throw failure;
+        };
+        command.getErr().println("tideline: " + message);
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,27 @@
+package tideline.cli.data;
+
+/** How a command ended. Scripts rely on the codes, which {@link DataCommand} lists in every {@code --help}. */
+enum ExitCode {
+    DONE(0),
+    FAILED(1),
+    BAD_USAGE(2),
+    NOT_FOUND(3),
+    NOT_YET(4),
+    NO_ANSWER(5),
+    PRECONDITION_FAILED(6);
+
+    final int code;
+
+    ExitCode(int code) {
+        this.code = code;
+    }
+
+    static ExitCode ofRefusal(int httpStatus) {
+        return switch (httpStatus) {
+            case 400, 413 -> BAD_USAGE;
+            case 412 -> PRECONDITION_FAILED;
+            case 503 -> NOT_YET;
+            default -> FAILED;
+        };
+    }
+}

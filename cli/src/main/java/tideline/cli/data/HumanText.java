@@ -1,0 +1,66 @@
+package tideline.cli.data;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import tideline.client.Json;
+import tideline.client.Stored;
+
+/** Figures and records as people read them. */
+final class HumanText {
+    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n]]");
+    private static final int BAR_CELLS = 24;
+
+    private HumanText() {}
+
+    /** Ids and values come from anywhere in the fleet, and must not be able to steer the terminal. */
+    static String harmless(String text) {
+        return CONTROL.matcher(text).replaceAll("\uFFFD");
+    }
+
+    static String count(long count) {
+        return String.format(Locale.ROOT, "%,d", count);
+    }
+
+    static String bytes(long bytes) {
+        if (bytes < 1000) {
+            return bytes + " B";
+        }
+        int thousands = (int) Math.log10((double) bytes) / 3;
+        return String.format(Locale.ROOT, "%.1f %cB", bytes / Math.pow(1000, thousands), " kMGTPE".charAt(thousands));
+    }
+
+    static String duration(long seconds) {
+        if (seconds < 60) {
+            return seconds + " s";
+        }
+        if (seconds < 3600) {
+            return seconds / 60 + " min " + seconds % 60 + " s";
+        }
+        return seconds / 3600 + " h " + seconds / 60 % 60 + " min";
+    }
+
+    static String bar(double fraction) {
+        int filled = Math.clamp((long) (fraction * BAR_CELLS), 0, BAR_CELLS);
+        return "[" + "#".repeat(filled) + ".".repeat(BAR_CELLS - filled) + "] " + (int) (fraction * 100) + "%";
+    }
+
+    /**
+     * Each conflicting value on a line of its own, with the tag that resolves it. Two writers who chose the same value
+     * leave nothing for a person to decide, so that one is passed over.
+     */
+    static String conflicts(Stored<Json> record) {
+        Map<String, Json> shown =
+                record.conflicts().isEmpty() ? Map.of() : record.body().members();
+        var lines = new StringBuilder();
+        record.conflicts().forEach((field, values) -> {
+            for (Stored.Conflict conflict : values) {
+                if (!Objects.equals(conflict.value(), shown.get(field))) {
+                    lines.append("\n  conflict: %s = %s  (%s)".formatted(field, conflict.value(), conflict.tag()));
+                }
+            }
+        });
+        return lines.toString();
+    }
+}

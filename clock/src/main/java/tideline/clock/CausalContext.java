@@ -1,0 +1,317 @@
+package tideline.clock;
+
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers "is this write held?" for a {@link ClockMap}, and grows as more writes are held. For one thread at a time.
+ *
+ * <p>A head implies its ancestors. They are worked out only when asked about, for that writer and to that depth, so a
+ * writer's thousand earlier clocks cost nothing until somebody mentions one.
+ *
+ * <p>The map may be a peer's, with clocks that the lineage does not know. Such a head implies nothing until the
+ * lineage learns of it, so the answers are then a lower bound.
+ */
+public final class CausalContext {
+    private final Lineage lineage;
+
+    /** How far each clock is held, as far as has been worked out. */
+    private final LongTable ticks;
+
+    /** How far each clock's successors account for it. */
+    private final LongTable inherited;
+
+    /** Held clocks not yet filed under their writer: those it began with, new ones, and those of unknown writers. */
+    private ClockMap unfiledMap = ClockMap.EMPTY;
+
+    private final List<Long> unfiled = new ArrayList<>();
+
+    private final List<Long> unknown = new ArrayList<>();
+    private int lineageSizeWhenFiled;
+
+    /** For each writer, the held clocks whose parents have not been followed, deepest first. */
+    private final Map<String, PriorityQueue<Long>> unfollowed = new HashMap<>();
+
+    public CausalContext(Lineage lineage, ClockMap map) {
+        this(lineage, new LongTable(map.size()), new LongTable(0));
+        unfiledMap = map;
+        for (int i = 0; i < map.size(); i++) {
+            ticks.raise(map.clock(i), map.tick(i));
+        }
+    }
+
+    private CausalContext(Lineage lineage, LongTable ticks, LongTable inherited) {
+        this.lineage = lineage;
+        this.ticks = ticks;
+        this.inherited = inherited;
+    }
+
+    /** An independent copy, which may be handed to another thread. */
+    public CausalContext copy() {
+        CausalContext copy = new CausalContext(lineage, ticks.copy(), inherited.copy());
+        copy.unfiledMap = unfiledMap;
+        copy.unfiled.addAll(unfiled);
+        copy.unfiled.addAll(unknown);
+        unfollowed.values().forEach(copy.unfiled::addAll);
+        return copy;
+    }
+
+    public void add(Tag tag) {
+        add(tag.clock(), tag.tick());
+    }
+
+    public void add(ClockMap map) {
+        for (int i = 0; i < map.size(); i++) {
+            add(map.clock(i), map.tick(i));
+        }
+    }
+
+    public void add(TickRanges ranges) {
+        for (int i = 0; i < ranges.size(); i++) {
+            add(ranges.clock(i), ranges.lastTick(i));
+        }
+    }
+
+    /** The last tick held of a clock, or 0. */
+    public long tickOf(long clock) {
+        followDownTo(clock);
+        return ticks.get(clock);
+    }
+
+    public boolean covers(long clock, long tick) {
+        return ticks.get(clock) >= tick || tickOf(clock) >= tick;
+    }
+
+    public boolean covers(Tag tag) {
+        return covers(tag.clock(), tag.tick());
+    }
+
+    public boolean covers(ClockMap map) {
+        return IntStream.range(0, map.size()).allMatch(i -> covers(map.clock(i), map.tick(i)));
+    }
+
+    public boolean covers(TickRanges ranges) {
+        return IntStream.range(0, ranges.size()).allMatch(i -> covers(ranges.clock(i), ranges.lastTick(i)));
+    }
+
+    /** How many of these writes are held. */
+    public long overlap(TickRanges ranges) {
+        long held = 0;
+        for (int i = 0; i < ranges.size(); i++) {
+            held += Math.max(0, Math.min(tickOf(ranges.clock(i)), ranges.lastTick(i)) - ranges.firstTick(i) + 1);
+        }
+        return held;
+    }
+
+    /** Whether adding these writes would leave no hole. Some of them may be held already. */
+    public boolean admits(TickRanges ranges) {
+        for (int i = 0; i < ranges.size(); i++) {
+            if (!covers(ranges.clock(i), ranges.firstTick(i) - 1)) {
+                return false;
+            }
+        }
+        return ranges.openings().stream()
+                .flatMap(opening -> opening.parents().stream())
+                .allMatch(parent -> {
+                    int index = ranges.indexOf(parent.clock());
+                    return covers(parent) || (index >= 0 && ranges.lastTick(index) >= parent.tick());
+                });
+    }
+
+    /** How many of a map's writes are not held. For a clock that the lineage lacks, only its own ticks count. */
+    public long countMissing(ClockMap map) {
+        long[] count = {0};
+        ClockMap rest = skipUnheldClocks(map, writes -> count[0] += writes);
+        walkBack(rest, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, (_, _) -> {});
+        return count[0];
+    }
+
+    /**
+     * The known clocks of a map of which no write is held, parents before children: what a holder must be told. That may
+     * be millions, so each is fetched from the lineage only when it is asked for.
+     */
+    public List<Clock> clocksMissing(ClockMap map) {
+        BitSet missing = new BitSet();
+        map.heads().forEach(head -> markIfUnheld(head.clock(), missing));
+        // A parent is always learnt before its children, so one pass downward finds every ancestor.
+        for (int ordinal = missing.length() - 1; ordinal >= 0; ordinal = missing.previousSetBit(ordinal - 1)) {
+            lineage.get(ordinal).parents().forEach(parent -> markIfUnheld(parent.clock(), missing));
+        }
+        int[] ordinals = missing.stream().toArray();
+        return new AbstractList<>() {
+            @Override
+            public Clock get(int index) {
+                return lineage.get(ordinals[index]);
+            }
+
+            @Override
+            public int size() {
+                return ordinals.length;
+            }
+        };
+    }
+
+    Lineage lineage() {
+        return lineage;
+    }
+
+    /** Those of the tags, all held, that no held successor accounts for. */
+    ClockMap headsAmong(Collection<Tag> tags) {
+        tags.forEach(tag -> followDownTo(tag.clock()));
+        return ClockMap.of(tags.stream()
+                .filter(tag -> inherited.get(tag.clock()) < tag.tick())
+                .toList());
+    }
+
+    /**
+     * Moves a map's heads back past clocks of which nothing is held, where that takes no walk: after a year away, or for
+     * an empty replica, those are nearly the whole lineage.
+     */
+    ClockMap skipUnheldClocks(ClockMap map, LongConsumer writesSkipped) {
+        Map<String, List<Tag>> unheld = new HashMap<>();
+        for (int i = 0; i < map.size(); i++) {
+            if (ticks.get(map.clock(i)) == 0 && lineage.writerOf(map.clock(i)) instanceof String writer) {
+                fileByWriter();
+                unheld.computeIfAbsent(writer, _ -> new ArrayList<>()).add(new Tag(map.clock(i), map.tick(i)));
+            }
+        }
+        List<Tag> skipped = new ArrayList<>();
+        List<Tag> reached = new ArrayList<>();
+        unheld.forEach((writer, heads) -> {
+            PriorityQueue<Long> held = unfollowed.get(writer);
+            if (held == null) {
+                writesSkipped.accept(lineage.countWrites(heads));
+                skipped.addAll(heads);
+            } else if (heads.size() == 1 && deepestBelow(heads.getFirst(), held) instanceof Tag last) {
+                writesSkipped.accept(lineage.countWrites(heads) - lineage.countWrites(List.of(last)));
+                skipped.addAll(heads);
+                reached.add(last);
+            }
+        });
+        return skipped.isEmpty() ? map : map.notPlainlyIn(ClockMap.of(skipped)).union(ClockMap.of(reached));
+    }
+
+    interface Gap {
+        /** The ticks above {@code heldTick}, up to and including {@code lastTick}, are missing. */
+        void accept(long clock, long heldTick, long lastTick);
+    }
+
+    interface Edge {
+        /** The clock is held up to and including this tick, and so are all its ancestors. */
+        void accept(long clock, long heldTick);
+    }
+
+    /** Walks from a map's heads towards their ancestors, and stops at each {@code edge} of what is held. */
+    void walkBack(ClockMap map, Gap gap, Edge edge) {
+        List<Tag> ancestors = new ArrayList<>();
+        for (int i = 0; i < map.size(); i++) {
+            ancestors.addAll(visit(map.clock(i), map.tick(i), 0, gap, edge));
+        }
+        LongTable visited = new LongTable(ancestors.size());
+        while (!ancestors.isEmpty()) {
+            Tag last = ancestors.removeLast();
+            // Two branches of a fork can name one ancestor, at different ticks, and it may be a head besides.
+            long visitedTick = Math.max(map.headTick(last.clock()), visited.raise(last.clock(), last.tick()));
+            ancestors.addAll(visit(last.clock(), last.tick(), visitedTick, gap, edge));
+        }
+    }
+
+    /** One step of {@link #walkBack}. Returns the parents that it must go on to. */
+    private List<Tag> visit(long clock, long lastTick, long visitedTick, Gap gap, Edge edge) {
+        long held = ticks.get(clock) >= lastTick ? lastTick : Math.min(lastTick, tickOf(clock));
+        long from = Math.max(held, visitedTick);
+        if (from < lastTick) {
+            gap.accept(clock, from, lastTick);
+        }
+        if (held > 0) {
+            edge.accept(clock, held);
+        }
+        return from == 0 && lineage.find(clock) instanceof Clock known ? known.parents() : List.of();
+    }
+
+    /** Where an unbranched line from this head meets what is held, or null. Nothing leaves such a writer's queue. */
+    private @Nullable Tag deepestBelow(Tag head, PriorityQueue<Long> held) {
+        if (held.isEmpty() || lineage.depthOf(held.element()) >= lineage.depthOf(head.clock())) {
+            return null;
+        }
+        long tick = lineage.tickPassedOn(held.element());
+        return tick == 0 ? null : new Tag(held.element(), tick);
+    }
+
+    private void markIfUnheld(long clock, BitSet ordinals) {
+        int ordinal = lineage.ordinalOf(clock);
+        if (ordinal >= 0 && !covers(clock, 1)) {
+            ordinals.set(ordinal);
+        }
+    }
+
+    private void add(long clock, long tick) {
+        if (ticks.raise(clock, tick) == 0) {
+            unfiled.add(clock);
+        }
+    }
+
+    /** Follows every held clock that could descend from this one. */
+    private void followDownTo(long clock) {
+        if (!lineage.hasSuccessor(clock)) {
+            return;
+        }
+        fileByWriter();
+        PriorityQueue<Long> held = unfollowed.get(lineage.writerOf(clock));
+        if (held == null) {
+            return;
+        }
+        int depth = lineage.depthOf(clock);
+        while (!held.isEmpty() && lineage.depthOf(held.element()) > depth) {
+            long passedOn = lineage.tickPassedOn(clock);
+            if (passedOn > 0) {
+                inherit(new Tag(clock, passedOn), held);
+                return;
+            }
+            lineage.require(held.remove()).parents().forEach(parent -> inherit(parent, held));
+        }
+    }
+
+    private void inherit(Tag ancestor, PriorityQueue<Long> held) {
+        inherited.raise(ancestor.clock(), ancestor.tick());
+        if (ticks.raise(ancestor.clock(), ancestor.tick()) == 0) {
+            held.add(ancestor.clock());
+        }
+    }
+
+    private void fileByWriter() {
+        for (int i = 0; i < unfiledMap.size(); i++) {
+            unfiled.add(unfiledMap.clock(i));
+        }
+        unfiledMap = ClockMap.EMPTY;
+        if (!unknown.isEmpty() && lineage.size() != lineageSizeWhenFiled) {
+            unfiled.addAll(unknown);
+            unknown.clear();
+        }
+        if (unfiled.isEmpty()) {
+            return;
+        }
+        lineageSizeWhenFiled = unknown.isEmpty() ? lineage.size() : lineageSizeWhenFiled;
+        Comparator<Long> deepestFirst = Comparator.comparingInt(clock -> -lineage.depthOf(clock));
+        for (Long clock : unfiled) {
+            if (lineage.writerOf(clock) instanceof String writer) {
+                unfollowed
+                        .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, deepestFirst))
+                        .add(clock);
+            } else {
+                unknown.add(clock);
+            }
+        }
+        unfiled.clear();
+    }
+}

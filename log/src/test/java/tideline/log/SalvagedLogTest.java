@@ -1,0 +1,116 @@
+package tideline.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tideline.clock.CausalContext;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.block.Block;
+import tideline.testkit.MemoryDisk;
+
+/** Thirty commits of one write each, all in one segment. */
+class SalvagedLogTest {
+    private static final LogLimits LIMITS = new LogLimits(100_000, Long.MAX_VALUE, 1 << 20);
+    private static final String SEGMENT = "000000000001.log";
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final LoggedWrites history = new LoggedWrites(8, 4);
+    private final Log log = Log.open(disk, new Lineage(), LIMITS);
+    private final List<Long> offsets = new ArrayList<>();
+
+    @BeforeEach
+    void write() {
+        for (int i = 0; i < 30; i++) {
+            offsets.add(log.extent().sizeBytes());
+            log.append(history.next(1), 0);
+        }
+    }
+
+    @Test
+    void whatFollowsAGapWaitsForAPeerToFillIt() {
+        disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(history.tags(4, 10), tagsOf(salvage.next(history.heldAt(4), false)));
+        assertEquals(List.of(), salvage.next(history.heldAt(12), false));
+        assertEquals(history.tags(12, 30), tagsOf(salvage.next(history.heldAt(12), true)));
+        assertFalse(salvage.isSpent());
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
+        assertTrue(salvage.isSpent());
+        assertFalse(Log.exists(disk));
+    }
+
+    @Test
+    void aGapThatNobodyFillsNeverBecomesAHoleAndItsSuccessorsAreKept() {
+        disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
+        SalvagedLog salvage = new SalvagedLog(disk);
+        CausalContext held = history.heldAt(10);
+        for (Block block : salvage.next(held, true)) {
+            assertTrue(held.admits(block.ranges()));
+            held.add(block.ranges());
+        }
+        assertEquals(List.of(), salvage.next(held, true));
+
+        List<Block> unplaced = salvage.unplaced(history.heldAt(10)).toList();
+        assertEquals(history.tags(11, 30), tagsOf(unplaced));
+    }
+
+    @Test
+    void aDeleteNeverOvertakesAValueThatWasInTheGap() {
+        long offset = log.extent().sizeBytes();
+        log.append(history.nextBy(0), 0);
+        log.append(history.nextDeleting(30), 0);
+        disk.open(SEGMENT).write(offset, new byte[16]);
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
+        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31), true)));
+    }
+
+    @Test
+    void theNextSegmentSaysWhatAGapHeldEvenIfNoWriteNamesIt() {
+        long offset = log.extent().sizeBytes();
+        log.append(history.nextBy(0), 0);
+        log.append(history.next(1), 0);
+        log.raise(history.mapAt(32));
+        disk.open(SEGMENT).write(offset, new byte[16]);
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
+        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31), true)));
+    }
+
+    @Test
+    void halfOfATornAppendIsNotSalvaged() {
+        long offset = log.extent().sizeBytes();
+        log.append(List.of(history.next(1).getFirst(), history.next(1).getFirst()), 0);
+        disk.open(SEGMENT).truncate(log.extent().sizeBytes());
+        disk.open(SEGMENT).write(offset, new byte[40]);
+
+        List<Block> unplaced = new SalvagedLog(disk).unplaced(history.heldAt(0)).toList();
+        assertEquals(history.tags(0, 30), tagsOf(unplaced));
+    }
+
+    @Test
+    void theNewLogInheritsTheLineage() {
+        MemoryDisk successor = new MemoryDisk();
+        new SalvagedLog(disk).passLineageTo(successor);
+        Lineage lineage = new Lineage();
+        Log.open(successor, lineage, LIMITS);
+        assertEquals(history.lineage.size(), lineage.size());
+    }
+
+    private static List<Tag> tagsOf(List<Block> blocks) {
+        return blocks.stream()
+                .flatMap(block -> block.writes().stream())
+                .map(write -> write.tag())
+                .toList();
+    }
+}

@@ -1,0 +1,59 @@
+package tideline.record.block;
+
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
+import tideline.clock.TickRanges;
+import tideline.record.column.BitPacker;
+import tideline.record.column.BitUnpacker;
+import tideline.record.column.NumberReader;
+
+/** All that the log and the protocol need to know of a block. */
+record BlockHeader(int rawBytes, long highestStamp, TickRanges ranges) {
+    private static final int VERSION = 6;
+
+    void writeTo(BitPacker packer) {
+        // Clock ids are random, so the gaps between them in order are all there is to save.
+        long[] gaps = new long[ranges.size() - 1];
+        long[] firstTicks = new long[ranges.size()];
+        long[] lengths = new long[ranges.size()];
+        for (int i = 0; i < ranges.size(); i++) {
+            firstTicks[i] = ranges.firstTick(i);
+            lengths[i] = ranges.lastTick(i) - ranges.firstTick(i) + 1;
+            if (i > 0) {
+                gaps[i - 1] = ranges.clock(i) - ranges.clock(i - 1);
+            }
+        }
+        packer.out.oneByte(VERSION).varLong(rawBytes).fixedLong(highestStamp);
+        packer.out.varLong(gaps.length).fixedLong(ranges.clock(0));
+        packer.numbers(gaps);
+        packer.numbers(firstTicks);
+        packer.numbers(lengths);
+        packer.out.list(ranges.openings(), Clock::writeTo);
+    }
+
+    static BlockHeader readFrom(BitUnpacker unpacker) {
+        ByteReader in = unpacker.in;
+        MalformedException.unless(in.oneByte() == VERSION, "unknown block version");
+        return new BlockHeader((int) in.upTo(Block.MAX_BYTES), in.fixedLong(), readSpans(unpacker));
+    }
+
+    private static TickRanges readSpans(BitUnpacker unpacker) {
+        long[] clocks = new long[1 + (int) unpacker.in.upTo(Block.MAX_WRITES - 1)];
+        clocks[0] = unpacker.in.fixedLong();
+        NumberReader gaps = unpacker.numbers(clocks.length - 1);
+        NumberReader firsts = unpacker.numbers(clocks.length);
+        NumberReader lengths = unpacker.numbers(clocks.length);
+        long[] firstTicks = new long[clocks.length];
+        long[] lastTicks = new long[clocks.length];
+        for (int i = 0; i < clocks.length; i++) {
+            clocks[i] = i == 0 ? clocks[0] : clocks[i - 1] + gaps.next();
+            firstTicks[i] = firsts.next();
+            lastTicks[i] = firstTicks[i] + lengths.below(Block.MAX_WRITES + 1) - 1;
+            MalformedException.unless(lastTicks[i] <= ByteReader.MAX_TICK, "tick is too high");
+        }
+        TickRanges ranges = new TickRanges(clocks, firstTicks, lastTicks, unpacker.in.list(Clock::readFrom));
+        MalformedException.unless(ranges.writeCount() <= Block.MAX_WRITES, "too many writes");
+        return ranges;
+    }
+}

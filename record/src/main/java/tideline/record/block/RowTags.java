@@ -1,0 +1,140 @@
+package tideline.record.block;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
+import tideline.clock.LongTable;
+import tideline.clock.TickRanges;
+import tideline.record.column.BitPacker;
+import tideline.record.column.BitUnpacker;
+import tideline.record.column.FrequencyRanking;
+import tideline.record.column.Longs;
+import tideline.record.column.NumberReader;
+import tideline.record.column.NumberSeries;
+import tideline.record.column.RowOrigins;
+
+/** The tag of every row. Ticks need no storing: a clock's rows count up from the first tick of its span. */
+final class RowTags {
+    final TickRanges ranges;
+    final int[] spanOfRow;
+    private final int[] placeInSpan;
+
+    /** There must be as many rows as ticks in the spans, so that if no span overflows then each is exactly filled. */
+    private RowTags(TickRanges ranges, int[] spanOfRow) {
+        this.ranges = ranges;
+        this.spanOfRow = spanOfRow;
+        this.placeInSpan = new int[spanOfRow.length];
+        int[] seen = new int[ranges.size()];
+        for (int row = 0; row < spanOfRow.length; row++) {
+            placeInSpan[row] = seen[spanOfRow[row]]++;
+        }
+        for (int span = 0; span < seen.length; span++) {
+            MalformedException.unless(seen[span] == length(ranges, span), "rows do not match the spans");
+        }
+    }
+
+    int size() {
+        return spanOfRow.length;
+    }
+
+    long clock(int row) {
+        return ranges.clock(spanOfRow[row]);
+    }
+
+    long tick(int row) {
+        return ranges.firstTick(spanOfRow[row]) + placeInSpan[row];
+    }
+
+    void writeTo(BitPacker packer) {
+        int[] busiest = busiestFirst(ranges);
+        int[] rankOfSpan = new int[busiest.length];
+        for (int rank = 0; rank < busiest.length; rank++) {
+            rankOfSpan[busiest[rank]] = rank;
+        }
+        long[] ranks = new long[size()];
+        for (int row = 0; row < ranks.length; row++) {
+            ranks[row] = rankOfSpan[spanOfRow[row]];
+        }
+        NumberSeries.write(ranks, RowOrigins.allRows(size()), RowOrigins.unknown(spanOfRow), packer);
+    }
+
+    static RowTags readFrom(BitUnpacker unpacker, TickRanges ranges) {
+        int[] busiest = busiestFirst(ranges);
+        int[] spanOfRow = new int[(int) ranges.writeCount()];
+        NumberSeries ranks = new NumberSeries(spanOfRow.length, RowOrigins.unknown(spanOfRow), unpacker);
+        for (int row = 0; row < spanOfRow.length; row++) {
+            spanOfRow[row] = busiest[NumberReader.below(busiest.length, ranks.next(row))];
+        }
+        return new RowTags(ranges, spanOfRow);
+    }
+
+    /** The spans by falling magnitude of their length, which gives busy writers the short codes. */
+    private static int[] busiestFirst(TickRanges ranges) {
+        int[] lengths = new int[ranges.size()];
+        for (int span = 0; span < lengths.length; span++) {
+            lengths[span] = (int) length(ranges, span);
+        }
+        return FrequencyRanking.of(lengths);
+    }
+
+    private static long length(TickRanges ranges, int span) {
+        return ranges.lastTick(span) - ranges.firstTick(span) + 1;
+    }
+
+    /** Numbers clocks as they appear, and puts them in order at the end. */
+    static final class Builder {
+        private final LongTable numbers;
+        private final Longs clocks = new Longs(4);
+        private final Longs firstTicks = new Longs(4);
+        private final int[] counts;
+        private final int[] placeOfRow;
+        private int size;
+
+        Builder(int capacity) {
+            numbers = new LongTable(Math.min(capacity, 4_000));
+            counts = new int[capacity];
+            placeOfRow = new int[capacity];
+        }
+
+        void add(long clock, long tick) {
+            int place = (int) numbers.get(clock) - 1;
+            if (place < 0) {
+                place = clocks.size();
+                clocks.add(clock);
+                firstTicks.add(tick);
+                numbers.raise(clock, clocks.size());
+            }
+            MalformedException.unless(tick == firstTicks.get(place) + counts[place]++, "ticks are not consecutive");
+            placeOfRow[size++] = place;
+        }
+
+        RowTags build(LongFunction<Clock> openingOf) {
+            long[] sorted = clocks.toArray();
+            Arrays.sort(sorted);
+            long[] firsts = new long[sorted.length];
+            long[] lasts = new long[sorted.length];
+            int[] spanOfPlace = new int[sorted.length];
+            for (int span = 0; span < sorted.length; span++) {
+                int place = (int) numbers.get(sorted[span]) - 1;
+                spanOfPlace[place] = span;
+                firsts[span] = firstTicks.get(place);
+                lasts[span] = firsts[span] + counts[place] - 1;
+            }
+            List<Clock> openings = new ArrayList<>();
+            for (int place = 0; place < sorted.length; place++) {
+                if (firstTicks.get(place) == 1) {
+                    openings.add(openingOf.apply(clocks.get(place)));
+                }
+            }
+            TickRanges ranges = new TickRanges(sorted, firsts, lasts, openings);
+            int[] spanOfRow = new int[size];
+            for (int row = 0; row < size; row++) {
+                spanOfRow[row] = spanOfPlace[placeOfRow[row]];
+            }
+            return new RowTags(ranges, spanOfRow);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package tideline.record.block;
+
+import java.util.HashSet;
+import java.util.List;
+import tideline.base.bytes.MalformedException;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+
+/**
+ * What a write has in common with many others. A block lists each of its shapes once, and so needs no schema.
+ *
+ * @param names those of the write's fields, in the order in which it gave them
+ */
+public record WriteShape(String collection, Op op, Merge merge, List<String> names) {
+    static WriteShape of(Write write) {
+        return new WriteShape(
+                write.key().collection(),
+                write.op(),
+                write.merge(),
+                write.fields().stream().map(Field::name).toList());
+    }
+
+    boolean describes(Write write) {
+        List<Field> fields = write.fields();
+        if (op != write.op() || merge != write.merge() || names.size() != fields.size()) {
+            return false;
+        }
+        for (int i = 0; i < fields.size(); i++) {
+            if (!names.get(i).equals(fields.get(i).name())) {
+                return false;
+            }
+        }
+        return collection.equals(write.key().collection());
+    }
+
+    /** What a write of this shape adds to {@link Block#rawBytes}, apart from its text and what it replaces. */
+    long rawBytes() {
+        return DecodedBlock.ROW_BYTES + collection.length() + FieldNameLists.rawBytes(names);
+    }
+
+    void check() {
+        MalformedException.unless(Key.isCollection(collection), "illegal collection name");
+        MalformedException.unless(op != Op.DELETE || names.isEmpty(), "a delete carries fields");
+        MalformedException.unless(new HashSet<>(names).size() == names.size(), "a field is named twice");
+    }
+
+    void writeTo(FieldNameLists.Writer writer) {
+        writer.write(collection);
+        writer.out.oneByte(op.ordinal()).oneByte(merge.ordinal());
+        writer.write(names);
+    }
+
+    static WriteShape readFrom(FieldNameLists names) {
+        String collection = names.read();
+        Op op = Op.values()[(int) names.in.upTo(Op.values().length - 1)];
+        Merge merge = Merge.values()[(int) names.in.upTo(Merge.values().length - 1)];
+        WriteShape shape = new WriteShape(collection, op, merge, names.readList());
+        shape.check();
+        return shape;
+    }
+}

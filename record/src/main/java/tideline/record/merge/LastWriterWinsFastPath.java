@@ -1,0 +1,46 @@
+package tideline.record.merge;
+
+import java.util.Arrays;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+
+/**
+ * A shortcut past the {@link EntryReducer} for {@code latest} patches to the same fields, of which only the newest counts.
+ * Such writes are what meets most often in one record, and this settles them without allocating.
+ */
+final class LastWriterWinsFastPath {
+    private LastWriterWinsFastPath() {}
+
+    /** Appends the newest entry if all are such patches. Otherwise does nothing, and returns false. */
+    static boolean tryReduce(byte[] bytes, int offset, int length, ByteWriter out) {
+        int newestFrom = offset;
+        int newestSize = 0;
+        long newestStamp = -1;
+        long newestClock = 0;
+        int namesFrom = 0;
+        int namesTo = 0;
+        for (ByteReader in = new ByteReader(bytes, offset, length); in.remaining() > 0; ) {
+            int from = in.position();
+            if (in.oneByte() != RecordVersion.LATEST) {
+                return false;
+            }
+            RecordVersion version = RecordVersion.read(RecordVersion.LATEST, bytes, in);
+            EntrySlice names = version.names();
+            if (from == offset
+                    ? version.mayClaim()
+                    : !Arrays.equals(bytes, namesFrom, namesTo, bytes, names.from(), names.to())) {
+                return false;
+            }
+            if (version.stamp() > newestStamp || (version.stamp() == newestStamp && version.clock() > newestClock)) {
+                newestFrom = from;
+                newestSize = in.position() - from;
+                newestStamp = version.stamp();
+                newestClock = version.clock();
+                namesFrom = names.from();
+                namesTo = names.to();
+            }
+        }
+        out.raw(bytes, newestFrom, newestSize);
+        return true;
+    }
+}

@@ -1,0 +1,73 @@
+package tideline.record.merge;
+
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.Tag;
+
+/**
+ * What is left of the fields that one write set. Sorts highest stamp first.
+ *
+ * <pre>kind (1) | stamp (8) | clock (8) | tick | size of names | size of values | names | values</pre>
+ *
+ * Names lie together so that two writes to the same fields are recognised by one comparison.
+ */
+public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySlice names, EntrySlice values)
+        implements RecordEntry, Comparable<RecordVersion> {
+    public static final int KEEP = 0;
+
+    /** Hides everything older in its fields. */
+    public static final int LATEST = 1;
+
+    /** A {@code latest} put or delete, which hides everything older in the record. */
+    public static final int LATEST_WHOLE = 2;
+
+    static RecordVersion read(int kind, byte[] bytes, ByteReader in) {
+        long stamp = in.fixedLong();
+        long clock = in.fixedLong();
+        long tick = in.varLong();
+        int namesSize = (int) in.varLong();
+        int valuesSize = (int) in.varLong();
+        int names = in.skip(namesSize);
+        int values = in.skip(valuesSize);
+        return new RecordVersion(
+                kind,
+                stamp,
+                clock,
+                tick,
+                new EntrySlice(bytes, names, values),
+                new EntrySlice(bytes, values, in.position()));
+    }
+
+    public static void writeHead(
+            int kind, long stamp, long clock, long tick, int namesSize, int valuesSize, ByteWriter out) {
+        out.oneByte(kind).fixedLong(stamp).fixedLong(clock).varLong(tick);
+        out.varLong(namesSize).varLong(valuesSize);
+    }
+
+    public void writeTo(ByteWriter out) {
+        writeHead(kind, stamp, clock, tick, names.size(), values.size(), out);
+        names.writeTo(out);
+        values.writeTo(out);
+    }
+
+    public RecordVersion with(EntrySlice otherNames, EntrySlice otherValues) {
+        return new RecordVersion(kind, stamp, clock, tick, otherNames, otherValues);
+    }
+
+    /** False only if it makes no claim that the record exists. A claim comes last, and its name is one zero byte. */
+    boolean mayClaim() {
+        return names.size() > 0 && names.bytes()[names.to() - 1] == 0;
+    }
+
+    public Tag tag() {
+        return new Tag(clock, tick);
+    }
+
+    @Override
+    public int compareTo(RecordVersion other) {
+        if (stamp != other.stamp) {
+            return Long.compare(other.stamp, stamp);
+        }
+        return clock != other.clock ? Long.compare(other.clock, clock) : Long.compare(other.tick, tick);
+    }
+}

@@ -1,0 +1,57 @@
+package tideline.record.merge;
+
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+
+/**
+ * Says that a clock's values are gone, up to and including a tick. A record needs at most one for each clock and
+ * field. It outlives those values, because a replica that still holds them may one day catch up by snapshot, and
+ * carries the remover's tag so that a snapshot can tell who has not heard of it. It is dropped once it is reclaimed.
+ *
+ * <pre>kind (1) | clock (8) | tick | remover's clock (8) | remover's tick | field</pre>
+ *
+ * Sorts by clock and field, with the one that reaches furthest first.
+ *
+ * @param field none for every field, and the claim that the record exists
+ */
+public record Tombstone(long clock, long tick, long removerClock, long removerTick, EntrySlice field)
+        implements RecordEntry, Comparable<Tombstone> {
+    public static final int KIND = 3;
+
+    /** Not counting its field. */
+    public static final int LEAST_BYTES = 19;
+
+    static Tombstone read(byte[] bytes, ByteReader in) {
+        return readRest(in.fixedLong(), in.varLong(), bytes, in);
+    }
+
+    static Tombstone readRest(long clock, long tick, byte[] bytes, ByteReader in) {
+        return new Tombstone(clock, tick, in.fixedLong(), in.varLong(), EntrySlice.read(bytes, in));
+    }
+
+    /** Passes over all that follows the tick. */
+    static void skipRest(ByteReader in) {
+        in.fixedLong();
+        in.varLong();
+        EntrySlice.skip(in);
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.oneByte(KIND).fixedLong(clock).varLong(tick).fixedLong(removerClock).varLong(removerTick);
+        field.writeTo(out);
+    }
+
+    @Override
+    public int compareTo(Tombstone other) {
+        if (clock != other.clock) {
+            return Long.compare(clock, other.clock);
+        }
+        int byField = field.compareTo(other.field);
+        if (byField != 0 || tick != other.tick) {
+            return byField != 0 ? byField : Long.compare(other.tick, tick);
+        }
+        return removerClock != other.removerClock
+                ? Long.compare(removerClock, other.removerClock)
+                : Long.compare(removerTick, other.removerTick);
+    }
+}

@@ -1,0 +1,121 @@
+package tideline.record.origin;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Replaced;
+import tideline.record.Write;
+import tideline.record.merge.Entries;
+import tideline.record.merge.EntrySlice;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
+import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
+
+/** The edits that one commit makes to one record, in order, and once it has been read, the writes that they become. */
+public final class RecordEdits {
+    /** A {@link LiveValueIndex} takes twice as much for each field as the edit that names it, so it is given only so many. */
+    private static final int MAX_FIELDS_AT_ONCE = 1 << 16;
+
+    private record Pending(Edit edit, Tag tag, long stamp) {}
+
+    private final Key key;
+    private final ReplacedBudget budget;
+    private final List<Pending> pending = new ArrayList<>(1);
+    private final List<Write> writes = new ArrayList<>(1);
+    private long fields;
+    private int given;
+
+    RecordEdits(Key key, ReplacedBudget budget) {
+        this.key = key;
+        this.budget = budget;
+    }
+
+    public Key key() {
+        return key;
+    }
+
+    /** Whether the edits name too many fields for one standing, and must be {@linkplain #takeInParts taken in parts}. */
+    public boolean isWide() {
+        return pending.size() > 1 && fields > MAX_FIELDS_AT_ONCE;
+    }
+
+    /** Of a large record, it reads only the fields that these edits name. */
+    public LiveValueIndex standingIn(StoredRecord held, Lineage lineage, String writer) {
+        return switch (held) {
+            case RecordState state -> new LiveValueIndex(state, lineage, writer);
+            case LargeRecord large -> standingIn(large, pending, lineage, writer);
+        };
+    }
+
+    /** Changes the standing to be as after these edits. */
+    public void takeInto(LiveValueIndex liveValues) {
+        take(pending, liveValues);
+    }
+
+    /** Each part of the edits meets the record as the store will hold it once the parts before have been applied. */
+    public void takeInParts(StoredRecord held, Lineage lineage, String writer) {
+        takeInParts(held, lineage, writer, MAX_FIELDS_AT_ONCE);
+    }
+
+    /** @param partFields the most that a part of more than one edit may name */
+    public void takeInParts(StoredRecord held, Lineage lineage, String writer, int partFields) {
+        List<EntrySource> sources = new ArrayList<>(
+                switch (held) {
+                    case RecordState state -> List.of(EntrySource.of(state.bytes(), 0, state.bytes().length));
+                    case LargeRecord large -> large.sources();
+                });
+        while (writes.size() < pending.size()) {
+            int from = writes.size();
+            List<Pending> part = partFrom(from, partFields);
+            take(part, standingIn(new LargeRecord(sources), part, lineage, writer));
+            var entries = new ByteWriter();
+            writes.subList(from, writes.size()).forEach(write -> Entries.append(write, entries));
+            sources.add(EntrySource.of(entries.toBytes(), 0, entries.size()));
+        }
+    }
+
+    void add(Edit edit, Tag tag, long stamp) {
+        pending.add(new Pending(edit, tag, stamp));
+        fields += edit.fields().size();
+    }
+
+    /** For each edit in turn. */
+    Write nextWrite() {
+        return writes.get(given++);
+    }
+
+    static Write writeOf(Edit edit, Tag tag, long stamp, List<Replaced> replaces) {
+        return new Write(tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces);
+    }
+
+    private void take(List<Pending> part, LiveValueIndex liveValues) {
+        for (Pending each : part) {
+            writes.add(
+                    writeOf(each.edit(), each.tag(), each.stamp(), liveValues.take(each.edit(), each.tag(), budget)));
+        }
+    }
+
+    private List<Pending> partFrom(int from, int partFields) {
+        int to = from + 1;
+        for (long count = pending.get(from).edit().fields().size(); to < pending.size(); to++) {
+            count += pending.get(to).edit().fields().size();
+            if (count > partFields) {
+                break;
+            }
+        }
+        return pending.subList(from, to);
+    }
+
+    private LiveValueIndex standingIn(LargeRecord held, List<Pending> part, Lineage lineage, String writer) {
+        Set<EntrySlice> names = new HashSet<>(List.of(EntrySlice.NONE));
+        part.forEach(each -> each.edit().fields().forEach(field -> names.add(EntrySlice.of(field.name()))));
+        return new LiveValueIndex(new UnreadFields(held, names), lineage, writer, budget);
+    }
+}

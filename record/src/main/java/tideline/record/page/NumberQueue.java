@@ -1,0 +1,36 @@
+package tideline.record.page;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import tideline.record.column.ColumnReader;
+import tideline.record.column.ColumnWriter;
+import tideline.record.column.Longs;
+import tideline.record.column.NumberReader;
+
+/** A column that carries its own length: numbers are put in at one end of a link, and taken out at the other. */
+final class NumberQueue {
+    private final Longs put = new Longs(0);
+    private @Nullable NumberReader arrived;
+
+    void put(long number) {
+        put.add(number);
+    }
+
+    void writeTo(ColumnWriter out) {
+        out.plain().varLong(put.size());
+        out.numbers(put.toArray());
+    }
+
+    void readFrom(ColumnReader in, int maxCount) {
+        arrived = in.numbers((int) in.plain().upTo(maxCount));
+    }
+
+    long take() {
+        return requireNonNull(arrived).next();
+    }
+
+    int takeBelow(int bound) {
+        return requireNonNull(arrived).below(bound);
+    }
+}

@@ -1,0 +1,28 @@
+package tideline.record.page;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CachedCausalContext;
+import tideline.clock.CausalContext;
+import tideline.record.column.TextBuffer;
+
+/**
+ * What the {@link PageReader}s of one snapshot share on one thread.
+ *
+ * @param claimed the writes of the snapshot's map, which the entries are said to come from
+ * @param highestStamp claimed for those writes
+ * @param leftOut the entries of these writes are checked, and then passed over
+ */
+public record PageContext(
+        CausalContext claimed, long highestStamp, @Nullable CachedCausalContext leftOut, TextBuffer buffer) {
+    public PageContext(CausalContext claimed, long highestStamp) {
+        this(claimed, highestStamp, null, new TextBuffer());
+    }
+
+    public PageContext leavingOut(CachedCausalContext held) {
+        return new PageContext(claimed, highestStamp, held, buffer);
+    }
+
+    boolean wants(long clock, long tick) {
+        return leftOut == null || !leftOut.covers(clock, tick);
+    }
+}

@@ -1,0 +1,160 @@
+package tideline.record.page;
+
+import java.util.Arrays;
+import java.util.List;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
+import tideline.record.block.Block;
+import tideline.record.column.ColumnReader;
+import tideline.record.column.NumberReader;
+import tideline.record.column.TextColumn;
+import tideline.record.merge.EntrySlice;
+import tideline.record.merge.RecordVersion;
+import tideline.record.merge.Tombstone;
+
+/**
+ * Gives back, one at a time, the rows that a {@link PageWriter} packed. It trusts nothing, and proves that every entry
+ * that it gives could have come from a legal write. The keys are left unchecked.
+ */
+public final class PageReader {
+    private static final int HEAP_BYTES_PER_ENTRY = 8;
+
+    private record Group(EntryShape shape, List<EntrySlice> names, List<TextColumn> columns) {}
+
+    private final PageContext context;
+    private final ColumnReader in;
+    private final PageClocks clocks;
+    private final TextColumn keys;
+    private final int rows;
+    private final int entries;
+    private final NumberReader entryCounts;
+    private final NumberReader groupNumbers;
+    private final ValueReader values;
+    private final Group[] groups;
+    private final RecentTags recentTags = new RecentTags();
+    private final TagColumns[] tags;
+    private int row;
+    private long sizeBytes;
+
+    public PageReader(byte[] packed, NumberedHeads heads, PageContext context) {
+        this.context = context;
+        in = new ColumnReader(packed, context.buffer());
+        try (in) {
+            clocks = PageClocks.readFrom(in.plain(), heads);
+            rows = (int) in.plain().upTo(ColumnReader.MAX_ROWS);
+            in.origins(1);
+            keys = in.texts(rows);
+            entryCounts = in.numbers(rows);
+            entries = countEntries();
+            List<EntryShape> shapes = in.plain().list(EntryShape::readFrom);
+            groupNumbers = in.numbers(entries);
+            tags = TagColumns.forEachPart(clocks, recentTags);
+            Arrays.stream(tags).forEach(part -> part.readFrom(in, entries));
+            values = new ValueReader(in, shapes, countUses(shapes), clocks.size());
+            groups = shapes.stream()
+                    .map(shape -> new Group(shape, shape.names().parts(), values.columnsOf(shape)))
+                    .toArray(Group[]::new);
+            in.plain().expectEnd();
+        }
+    }
+
+    /** Roughly what it and its largest row can take of the heap. */
+    public long heapBytes() {
+        return in.heapBytes() + (long) HEAP_BYTES_PER_ENTRY * (rows + entries);
+    }
+
+    public boolean hasNext() {
+        return row < rows;
+    }
+
+    /** Appends the next row's key and then its entries, if any are wanted, and returns the size of the key. */
+    public int next(ByteWriter out) {
+        in.forgetTexts();
+        recentTags.startRow();
+        long key = keys.next(row++);
+        out.raw(in.text(), ColumnReader.offset(key), ColumnReader.length(key));
+        for (long left = entryCounts.next(); left > 0; left--) {
+            Group group = groups[(int) groupNumbers.next()];
+            if (group.shape().isTombstone()) {
+                appendTombstones(group.names(), out);
+            } else {
+                appendVersion(group.shape(), group.columns(), out);
+            }
+        }
+        return ColumnReader.length(key);
+    }
+
+    /** This and {@link #countUses} also check their columns, which are not kept unpacked: many pages may be open at once. */
+    private int countEntries() {
+        NumberReader counts = entryCounts.again();
+        long total = 0;
+        for (int i = 0; i < rows; i++) {
+            total += counts.below(ColumnReader.MAX_ROWS);
+        }
+        MalformedException.unless(total <= ColumnReader.MAX_ROWS, "a page has too many entries");
+        return (int) total;
+    }
+
+    private int[] countUses(List<EntryShape> shapes) {
+        int[] uses = new int[shapes.size()];
+        NumberReader numbers = groupNumbers.again();
+        for (int entry = 0; entry < entries; entry++) {
+            uses[numbers.below(uses.length)]++;
+        }
+        for (int number = 0; number < uses.length; number++) {
+            EntrySlice names = shapes.get(number).names();
+            long tombstonesSize = shapes.get(number).isTombstone()
+                    ? (long) Tombstone.LEAST_BYTES * names.parts().size()
+                    : 0;
+            MalformedException.unless(uses[number] > 0, "a shape is not used");
+            count(uses[number] * (names.size() + tombstonesSize));
+        }
+        return uses;
+    }
+
+    private void appendVersion(EntryShape shape, List<TextColumn> columns, ByteWriter out) {
+        TagColumns own = tags[shape.kind()];
+        own.takeStamped();
+        MalformedException.unless(own.stamp >= 0 && own.stamp <= context.highestStamp(), "illegal stamp");
+        int valuesSize = values.next(own.clock, own.stamp, columns);
+        count(valuesSize);
+        long clock = claimedClock(own);
+        if (context.wants(clock, own.tick)) {
+            RecordVersion.writeHead(
+                    shape.kind(), own.stamp, clock, own.tick, shape.names().size(), valuesSize, out);
+            shape.names().writeTo(out);
+            values.writeTo(out);
+        }
+    }
+
+    /** What a tombstone reaches need not be claimed, since no block is asked that either. */
+    private void appendTombstones(List<EntrySlice> fields, ByteWriter out) {
+        TagColumns reached = tags[Tombstone.KIND];
+        TagColumns remover = tags[TagColumns.REMOVERS];
+        remover.take();
+        reached.take();
+        long removerClock = claimedClock(remover);
+        if (context.wants(removerClock, remover.tick)) {
+            for (EntrySlice field : fields) {
+                new Tombstone(clocks.id(reached.clock), reached.tick, removerClock, remover.tick, field).writeTo(out);
+            }
+        }
+    }
+
+    /** The id of the clock that was last taken, provided that the snapshot claims that write. */
+    private long claimedClock(TagColumns taken) {
+        long id = clocks.id(taken.clock);
+        MalformedException.unless(
+                taken.tick > 0
+                        && (clocks.isBelowHead(taken.clock, taken.tick)
+                                || context.claimed().covers(id, taken.tick)),
+                "an entry is beyond the snapshot's map");
+        return id;
+    }
+
+    /** Columns can repeat a thing a million times in a few bytes. */
+    private void count(long bytes) {
+        sizeBytes += bytes;
+        MalformedException.unless(sizeBytes <= Block.MAX_BYTES, "a page is too large");
+    }
+}

@@ -1,0 +1,201 @@
+package tideline.record.subset;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CachedCausalContext;
+import tideline.clock.LongTable;
+import tideline.record.merge.EntryScanner;
+import tideline.record.merge.EntrySlice;
+import tideline.record.merge.RecordVersion;
+
+/**
+ * The merge state of a {@link FieldSubset} of one record, for an index, which must learn what a patch does to those
+ * fields without reading the record. It follows the {@code EntryReducer}'s rules, on bit masks. One thread uses it for one
+ * record after another.
+ *
+ * <p>Unlike the store, it forgets a tombstone as soon as it has applied it. That is safe on three conditions, and
+ * {@code SubsetStateTest} shows what happens without each:
+ *
+ * <ul>
+ *   <li>Steps come in causal order, so a tombstone never comes before the value that it removes.
+ *   <li>All that one step has for the record is merged at once, since there is no order within a step.
+ *   <li>No version is taken twice, though a snapshot may bring it again.
+ * </ul>
+ */
+public final class SubsetState {
+    /** Turns a field's JSON into whatever the caller keeps of it. */
+    public interface ValueKeeper {
+        int keep(int place, byte[] json, int from, int to);
+    }
+
+    private final FieldSubset fields;
+    private final ValueKeeper keeper;
+    private SubsetVersion[] versions = {};
+    private int size;
+
+    /** For each clock that has been met, one more than where its ticks lie in {@link #goneThrough}. */
+    private @Nullable LongTable clocks;
+
+    /** For each such clock and each place, the last tick whose value there is gone. */
+    private long[] goneThrough = new long[4 * FieldSubset.MAX_PLACES];
+
+    private int goneThroughSize;
+
+    public SubsetState(FieldSubset fields, ValueKeeper keeper) {
+        this.fields = fields;
+        this.keeper = keeper;
+    }
+
+    public void clear() {
+        size = 0;
+        clocks = null;
+        goneThroughSize = 0;
+    }
+
+    /** Whether it has been given nothing that bears on the fields. */
+    public boolean isEmpty() {
+        return size == 0 && clocks == null;
+    }
+
+    /** @param known the writes that earlier steps have brought, if there were any */
+    public void addEntries(byte[] bytes, int offset, int length, @Nullable CachedCausalContext known) {
+        for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
+            if (entry.isTombstone()) {
+                // Even a known write's: the tombstones that a snapshot's join makes up carry old tags.
+                noteGone(entry.clock, entry.tick, fields.placesRemovedBy(bytes, entry.namesFrom, entry.end));
+            } else if (known == null || !known.covers(entry.clock, entry.tick)) {
+                addVersion(entry);
+            }
+        }
+    }
+
+    /** A version that an earlier merge left, for the caller to fill in. */
+    public SubsetVersion addOldVersion() {
+        SubsetVersion version = nextVersion();
+        version.isOld = true;
+        size++;
+        return version;
+    }
+
+    /** Leaves only what survives, highest stamp first. Returns whether that differs from the old versions. */
+    public boolean reduce() {
+        if (size == 1 && clocks == null) {
+            return !versions[0].isOld;
+        }
+        Arrays.sort(versions, 0, size);
+        boolean hasChanged = false;
+        int survivors = 0;
+        int hidden = 0;
+        boolean isAllHidden = false;
+        SubsetVersion previous = null;
+        for (int i = 0; i < size; i++) {
+            SubsetVersion version = versions[i];
+            int valued = version.valued;
+            int blank = version.blank;
+            boolean survives = !isAllHidden && (previous == null || previous.compareTo(version) != 0);
+            if (survives) {
+                hidden = reduce(version, hidden);
+                isAllHidden = version.kind == RecordVersion.LATEST_WHOLE;
+                survives = isAllHidden || (version.valued | version.blank) != 0;
+            }
+            hasChanged |= version.isOld ? !survives || valued != version.valued || blank != version.blank : survives;
+            if (survives) {
+                versions[i] = versions[survivors];
+                versions[survivors++] = version;
+            }
+            previous = version;
+        }
+        size = survivors;
+        return hasChanged;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Once it is reduced, the first version with a value in some place is the one shown, and the rest are conflicts. */
+    public SubsetVersion version(int index) {
+        return versions[index];
+    }
+
+    /** Takes out of a version what newer ones have done away with. Returns the places in which older ones are hidden. */
+    private int reduce(SubsetVersion version, int hidden) {
+        int named = (version.valued | version.blank) & ~hidden;
+        int ticksFrom = ticksOf(version.clock);
+        version.valued &= named;
+        for (int left = version.valued; left != 0; left &= left - 1) {
+            int place = Integer.numberOfTrailingZeros(left);
+            if (goneThrough[ticksFrom + place] >= version.tick) {
+                version.valued &= ~(1 << place);
+            } else {
+                // A clock's value replaces its own earlier ones.
+                goneThrough[ticksFrom + place] = version.tick;
+            }
+        }
+        version.blank = version.kind == RecordVersion.LATEST ? named & ~version.valued : 0;
+        return version.kind == RecordVersion.KEEP ? hidden : hidden | named;
+    }
+
+    private void addVersion(EntryScanner entry) {
+        SubsetVersion version = nextVersion();
+        version.valued = 0;
+        version.blank = 0;
+        byte[] bytes = entry.bytes;
+        int value = entry.valuesFrom;
+        for (byte named : fields.layoutOf(entry).places()) {
+            EntrySlice json = new EntrySlice(bytes, value, EntrySlice.endOf(bytes, value));
+            int places = Byte.toUnsignedInt(named);
+            if (json.isNone()) {
+                version.blank |= places;
+            } else {
+                version.valued |= places;
+                for (; places != 0; places &= places - 1) {
+                    int place = Integer.numberOfTrailingZeros(places);
+                    version.values[place] = keeper.keep(place, bytes, json.contentFrom(), json.to());
+                }
+            }
+            value = json.to();
+        }
+        // A latest put or delete hides older values in these fields too, whichever it names.
+        if ((version.valued | version.blank) != 0 || entry.kind == RecordVersion.LATEST_WHOLE) {
+            version.kind = entry.kind;
+            version.stamp = entry.stamp;
+            version.clock = entry.clock;
+            version.tick = entry.tick;
+            version.isOld = false;
+            size++;
+        }
+    }
+
+    private SubsetVersion nextVersion() {
+        if (size == versions.length) {
+            versions = Arrays.copyOf(versions, 2 * size + 2);
+            for (int i = size; i < versions.length; i++) {
+                versions[i] = new SubsetVersion();
+            }
+        }
+        return versions[size];
+    }
+
+    private void noteGone(long clock, long tick, int places) {
+        for (int ticksFrom = places == 0 ? 0 : ticksOf(clock); places != 0; places &= places - 1) {
+            int at = ticksFrom + Integer.numberOfTrailingZeros(places);
+            goneThrough[at] = Math.max(goneThrough[at], tick);
+        }
+    }
+
+    private int ticksOf(long clock) {
+        clocks = clocks == null ? new LongTable(size) : clocks;
+        int from = (int) clocks.get(clock) - 1;
+        if (from < 0) {
+            from = goneThroughSize;
+            goneThroughSize += fields.size();
+            if (goneThroughSize > goneThrough.length) {
+                goneThrough = Arrays.copyOf(goneThrough, 2 * goneThroughSize);
+            }
+            Arrays.fill(goneThrough, from, goneThroughSize, 0);
+            clocks.raise(clock, from + 1);
+        }
+        return from;
+    }
+}

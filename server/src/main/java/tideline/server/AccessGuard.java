@@ -1,0 +1,173 @@
+package tideline.server;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.server.api.auth.AllowedOrigins;
+import tideline.server.api.auth.SameOriginPolicy;
+import tideline.server.api.auth.Tokens;
+import tideline.server.certs.Credentials;
+import tideline.server.certs.RevocationStore;
+import tideline.server.net.Address;
+import tideline.sync.host.Revocations;
+import tideline.sync.model.ReplicaSettings;
+
+/** Keeps strangers out: refuses a start that would leave a door open, and holds the certificates and tokens. */
+final class AccessGuard {
+    private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+
+    private final boolean httpTls;
+    private final RevocationStore revocations;
+    private final @Nullable WatchedFiles<Credentials> credentials;
+    private final @Nullable WatchedFiles<Tokens> tokens;
+    private final AllowedOrigins origins;
+    private final Tokens noTokens;
+
+    AccessGuard(Config config) throws StartupException {
+        requireNothingExposed(config);
+        Path tls = config.security().tls();
+        Path tokenFile = config.security().tokens();
+        String name = config.replica().name();
+        httpTls = config.security().httpTls();
+        revocations = new RevocationStore(config.data());
+        credentials = tls == null ? null : watch("certificates", Credentials.files(tls), () -> read(tls, name));
+        tokens = tokenFile == null ? null : watch("tokens", List.of(tokenFile), () -> Tokens.read(tokenFile));
+        origins = allowedOrigins(config.security());
+        noTokens = Tokens.noneNeeded(new SameOriginPolicy(
+                ownNames(config), origins, config.security().insecure()));
+    }
+
+    /** Null if links go without TLS. */
+    @Nullable
+    Supplier<Credentials> credentials() {
+        return credentials;
+    }
+
+    @Nullable
+    Instant certificateExpiry() {
+        return credentials == null ? null : credentials.get().expiry();
+    }
+
+    Revocations revocations() {
+        return credentials == null ? Revocations.NONE : revocations;
+    }
+
+    int revokedCertificates() {
+        return revocations.certificateCount();
+    }
+
+    /** Null unless changed files had to be ignored, so that a revocation or a withdrawn token may not be in force. */
+    @Nullable
+    String warning() {
+        if (credentials != null && credentials.warning() instanceof String aboutCertificates) {
+            return aboutCertificates;
+        }
+        return tokens == null ? null : tokens.warning();
+    }
+
+    Tokens tokens() {
+        return tokens == null ? noTokens : tokens.get();
+    }
+
+    AllowedOrigins origins() {
+        return origins;
+    }
+
+    void secureClient(Channel channel) {
+        if (httpTls && credentials != null) {
+            channel.pipeline().addFirst(credentials.get().https().newHandler(channel.alloc()));
+        }
+    }
+
+    /** Picks up files that have changed. Only once the data folder is locked, since revocations are saved there. */
+    void refresh() {
+        if (tokens != null) {
+            tokens.refresh();
+        }
+        if (credentials != null) {
+            credentials.refresh();
+            revocations.save();
+        }
+    }
+
+    private Credentials read(Path tls, String name) throws IOException, GeneralSecurityException {
+        var read = new Credentials(tls, name, revocations::isRevoked);
+        revocations.adopt(read);
+        return read;
+    }
+
+    private static AllowedOrigins allowedOrigins(Config.Security security) throws StartupException {
+        try {
+            AllowedOrigins allowed = AllowedOrigins.parse(security.allowedOrigins());
+            if (allowed.origins().contains(AllowedOrigins.ANY) && security.tokens() == null && !security.insecure()) {
+                throw new StartupException(
+                        "--allow-origin * would let every web page in: give --tokens FILE, or --insecure on a test rig");
+            }
+            return allowed;
+        } catch (IllegalArgumentException e) {
+            throw new StartupException("--allow-origin " + e.getMessage(), e);
+        }
+    }
+
+    private static List<String> ownNames(Config config) {
+        List<String> names = new ArrayList<>(config.security().allowedHosts());
+        names.add(config.http().host());
+        try {
+            // Read from the kernel, since asking the resolver could hold up a start in a tunnel.
+            names.add(Files.readString(KERNEL_HOST_NAME).strip());
+        } catch (IOException _) {
+            // Not Linux. The machine's name can be given with --allow-host.
+        }
+        return names;
+    }
+
+    private static <T> WatchedFiles<T> watch(String what, List<Path> files, WatchedFiles.Reader<T> reader)
+            throws StartupException {
+        try {
+            return new WatchedFiles<>(what, files, reader);
+        } catch (IOException | GeneralSecurityException e) {
+            throw new StartupException("cannot use the " + what + ": " + WatchedFiles.explain(e), e);
+        }
+    }
+
+    private static void requireNothingExposed(Config config) throws StartupException {
+        Config.Security security = config.security();
+        if (security.httpTls() && security.tls() == null) {
+            throw new StartupException("--http-tls needs the certificate that --tls gives");
+        }
+        if (security.confinesLinks()) {
+            requireLoopback("--http", config.http());
+        }
+        if (security.confinesLinks() && !security.isolated()) {
+            if (config.listen() != null) {
+                requireLoopback("--listen", config.listen());
+            }
+            for (String peer : config.replica().peers()) {
+                requireLoopback("--peer", Address.parse(peer));
+            }
+            for (String neighbour : config.replica().neighbours()) {
+                if (!neighbour.equals(ReplicaSettings.AUTO)) {
+                    requireLoopback("--neighbour", Address.parse(neighbour));
+                }
+            }
+        }
+        if (security.tokens() == null && !security.insecure() && !config.http().isLoopback()) {
+            throw new StartupException("--http " + config.http()
+                    + " is beyond loopback, so clients need a token: give --tokens FILE, or --insecure on a test rig");
+        }
+    }
+
+    private static void requireLoopback(String flag, Address address) throws StartupException {
+        if (!address.isLoopback()) {
+            throw new StartupException(flag + " " + address
+                    + " is not a loopback address: give --tls CERT_DIR, or --insecure on a test rig");
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package tideline.server.api;
+
+import static tideline.server.api.auth.Tokens.Access.ADMIN;
+import static tideline.server.api.auth.Tokens.Access.PUBLIC;
+import static tideline.server.api.auth.Tokens.Access.READ;
+import static tideline.server.api.auth.Tokens.Access.WRITE;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import tideline.base.budget.Limit;
+import tideline.base.disk.DiskFullException;
+import tideline.query.BadQueryException;
+import tideline.query.index.QueryEngine;
+import tideline.record.Op;
+import tideline.server.api.admin.BackupCall;
+import tideline.server.api.admin.Metrics;
+import tideline.server.api.admin.StaticPages;
+import tideline.server.api.admin.StatusCalls;
+import tideline.server.api.auth.Authorisation;
+import tideline.server.api.auth.Tokens;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.call.ReadScheduler;
+import tideline.server.api.call.Route;
+import tideline.server.api.feeds.ChangeFeeds;
+import tideline.server.api.feeds.FeedEpochs;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.api.queries.IndexCalls;
+import tideline.server.api.queries.QueryCalls;
+import tideline.server.api.records.PreconditionCost;
+import tideline.server.api.records.RecordReads;
+import tideline.server.api.records.RecordWrites;
+import tideline.server.http.Handler;
+import tideline.server.http.Problem;
+import tideline.server.http.Quota;
+import tideline.server.http.Request;
+import tideline.server.http.RequestTarget;
+import tideline.server.http.Response;
+import tideline.server.http.SpoolSpace;
+import tideline.store.api.Store;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.model.ReplicaState;
+
+/** The HTTP API: its routes, who may call each, and what every answer carries. */
+public final class HttpApi implements Handler {
+    public static final String STATE_HEADER = "Tideline-State";
+
+    private static final String WAIT = "wait_for&timeout";
+    private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
+
+    private final BlockingReplica replica;
+    private final Supplier<Tokens> tokens;
+    private final Metrics metrics;
+    private final RecordReads reads;
+    private final Quota readsUnderWay = new Quota(Limit.READS);
+    private final List<Route> routes;
+
+    public HttpApi(
+            BlockingReplica replica,
+            QueryEngine engine,
+            FeedEpochs feedEpochs,
+            Supplier<Tokens> tokens,
+            Metrics metrics,
+            SpoolSpace spools) {
+        this.replica = replica;
+        this.tokens = tokens;
+        this.metrics = metrics;
+        Store store = replica.storage().store();
+        var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
+        this.reads = new RecordReads(replica, scheduler);
+        var queries = new QueryCalls(replica, reads, engine, scheduler);
+        var writes = new RecordWrites(replica, new PreconditionCost(store, scheduler), metrics.latencies());
+        var indexes = new IndexCalls(engine, writes);
+        var changeFeeds = new ChangeFeeds(replica, feedEpochs, spools);
+        var backups = new BackupCall(replica);
+        var statusCalls = new StatusCalls(replica, metrics);
+        routes = List.of(
+                Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
+                Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
+                Route.of("PATCH /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PATCH, call)),
+                Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
+                Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
+                Route.of("GET /v1/records/*?prefix&after&limit&" + WAIT, READ, reads::scan),
+                Route.of("GET /v1/export?" + WAIT, READ, reads::export),
+                Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, queries::conflicts),
+                Route.of("POST /v1/query?" + WAIT, READ, queries::query),
+                Route.of("GET /v1/query/live?q&ticket&" + WAIT, READ, afterWaiting(queries::live)),
+                Route.of("GET /v1/indexes?" + WAIT, READ, afterWaiting(_ -> indexes.list())),
+                Route.of("PUT /v1/indexes/*/*?" + WAIT, ADMIN, indexes::put),
+                Route.of("DELETE /v1/indexes/*/*?" + WAIT, ADMIN, indexes::delete),
+                Route.of("GET /v1/collections?" + WAIT, READ, reads::collections),
+                Route.of("GET /v1/digest?" + WAIT, READ, reads::digest),
+                Route.of("GET /v1/changes?collection&from&ticket&" + WAIT, READ, afterWaiting(changeFeeds::follow)),
+                Route.of("POST /v1/tickets", READ, _ -> tokens.get().issueTicket()),
+                Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(_ -> statusCalls.clocks())),
+                Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(_ -> statusCalls.status())),
+                Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(backups::take)),
+                Route.of("GET /metrics", READ, _ -> statusCalls.prometheus()),
+                Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),
+                Route.of("GET /openapi.json", PUBLIC, _ -> StaticPages.openApi()),
+                Route.of("GET /page/*", PUBLIC, StaticPages::part),
+                Route.of("GET /", PUBLIC, _ -> StaticPages.index()));
+    }
+
+    @Override
+    public Response handle(Request request) throws IOException {
+        RequestTarget target = request.target();
+        Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
+        var authorisation =
+                new Authorisation(tokens, latest -> latest.admit(request, route.access(), route.ticketIn(target)));
+        var call = new Call(request, target, authorisation);
+        if (route.access() != PUBLIC) {
+            authorisation.require();
+            route.requireKnownParameters(call);
+        }
+        if (route.isRead() && !isReport(route)) {
+            request.join(readsUnderWay);
+        }
+        Response response = answer(route, call);
+        // A write has been saved by now, and a 401 would say that it had not.
+        if (route.isRead()) {
+            response = authorisation.guard(response);
+        }
+        metrics.countAnswer(response.status());
+        return response.headers().contains(STATE_HEADER) ? response : stamp(response, replica.state());
+    }
+
+    @Override
+    public Response explain(Problem problem) {
+        metrics.countAnswer(problem.status());
+        Response response = JsonOutput.object(problem.status(), json -> {
+            json.writeStringField("type", "about:blank");
+            json.writeStringField(
+                    "title", HttpResponseStatus.valueOf(problem.status()).reasonPhrase());
+            json.writeNumberField("status", problem.status());
+            json.writeStringField("detail", problem.detail());
+        });
+        stamp(response.header("Content-Type", "application/problem+json"), replica.state());
+        problem.headers().forEach(response::header);
+        return response;
+    }
+
+    public static Response stamp(Response response, ReplicaState state) {
+        return response.header(STATE_HEADER, state.toString());
+    }
+
+    /** The disk can fail a call while it is handled, or later while its body is written. */
+    private Response answer(Route route, Call call) throws IOException {
+        try {
+            Response response = route.action().answer(call);
+            return new Response(response.status(), response.headers(), out -> {
+                try {
+                    response.body().writeTo(out);
+                } catch (StoreDamagedException | DiskFullException failure) {
+                    throw diskProblem(failure);
+                }
+            });
+        } catch (StoreDamagedException | DiskFullException failure) {
+            throw diskProblem(failure);
+        } catch (BadQueryException bad) {
+            throw Problem.badRequest(String.valueOf(bad.getMessage()));
+        }
+    }
+
+    private Problem diskProblem(RuntimeException failure) {
+        if (failure instanceof DiskFullException) {
+            return new Problem(507, "The disk is full. Free some space, and try again.");
+        }
+        replica.fail(failure);
+        return Problem.unavailable("The store is damaged, and is being rebuilt. Try again, or try another replica.");
+    }
+
+    /** An operator must be able to see what is wrong with a replica that is refusing reads. */
+    private static boolean isReport(Route route) {
+        return route.access() == PUBLIC || REPORTS.contains(route.path());
+    }
+
+    private Route.Action afterWaiting(Route.Action action) {
+        return call -> {
+            reads.awaitCondition(call);
+            return action.answer(call);
+        };
+    }
+
+    private Route route(String method, List<String> path) {
+        List<String> allowed = new ArrayList<>();
+        for (Route route : routes) {
+            if (route.isAt(path)) {
+                if (route.method().equals(method)) {
+                    return route;
+                }
+                allowed.add(route.method());
+            }
+        }
+        if (!allowed.isEmpty()) {
+            String methods = String.join(", ", allowed);
+            throw new Problem(405, "Use one of " + methods + " here.", Map.of("Allow", methods));
+        }
+        // Not a 404, which would say that the record does not exist.
+        if (path.size() > 4 && path.get(1).equals("records")) {
+            throw Problem.badRequest("The path goes on after the id. Write a '/' in an id as %2F.");
+        }
+        throw new Problem(404, "There is no such call. /openapi.json lists them.");
+    }
+}

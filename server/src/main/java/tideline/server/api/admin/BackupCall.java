@@ -1,0 +1,40 @@
+package tideline.server.api.admin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import tideline.clock.ClockMap;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.backup.BackupHeader;
+import tideline.server.backup.BackupWriter;
+import tideline.server.http.Response;
+import tideline.store.api.SnapshotReader;
+import tideline.sync.host.Storage;
+import tideline.sync.metadata.ReplicaMetadata;
+
+/** Streams a backup of one instant, while reads and writes go on. */
+public final class BackupCall {
+    private final BlockingReplica replica;
+
+    /** A backup reads far ahead of its client, on threads of its own, so there is memory for only one at a time. */
+    private final Semaphore running = new Semaphore(1, true);
+
+    public BackupCall(BlockingReplica replica) {
+        this.replica = replica;
+    }
+
+    public Response take(Call call) throws IOException {
+        call.request().acquire(running);
+        String name = replica.status().name();
+        Storage storage = replica.storage();
+        byte[] memo = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
+        return Response.of(200, "application/octet-stream", out -> {
+            try (SnapshotReader snapshot = storage.store().readSnapshot(ClockMap.EMPTY)) {
+                BackupWriter.write(
+                        new BackupHeader(name, System.currentTimeMillis(), memo, snapshot.map()), snapshot, out);
+            }
+        });
+    }
+}

@@ -1,0 +1,234 @@
+package tideline.server.api.admin;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.ReplicaStatus;
+
+/** What {@code /metrics} says. Nearly all of it is the replica's status, so the two cannot disagree. */
+public final class Metrics {
+    /** What only the process around the replica knows. */
+    public record Vitals(
+            int httpConnections,
+            long refusedLinks,
+            long refusedAsRevoked,
+            @Nullable String networkWarning,
+            boolean hasSalvage,
+            @Nullable Instant certificateExpiry,
+            int revokedCertificates,
+            @Nullable String securityWarning) {}
+
+    private final Supplier<Vitals> vitals;
+    private final WriteLatencies latencies = new WriteLatencies();
+    private final Map<Integer, LongAdder> answers = new ConcurrentSkipListMap<>();
+
+    public Metrics(Supplier<Vitals> vitals) {
+        this.vitals = vitals;
+    }
+
+    Vitals vitals() {
+        return vitals.get();
+    }
+
+    public WriteLatencies latencies() {
+        return latencies;
+    }
+
+    public void countAnswer(int status) {
+        answers.computeIfAbsent(status, _ -> new LongAdder()).increment();
+    }
+
+    String render(ReplicaStatus status, long usableBytes) {
+        var out = new Exposition();
+        health(status, out);
+        out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
+        scrub(status.scrub(), out);
+        traffic(status, out);
+        if (status.uplink() instanceof ReplicaStatus.Uplink uplink) {
+            uplink(uplink, out);
+        }
+        peers(status, out);
+        versions(status, out);
+        latencies.writeTo(out);
+        process(out);
+        return out.toString();
+    }
+
+    private static void health(ReplicaStatus status, Exposition out) {
+        out.family("state", "gauge", "1 for the state that the replica is in.");
+        for (ReplicaState state : ReplicaState.values()) {
+            out.sample("state", "state", state.toString(), status.state() == state ? 1 : 0);
+        }
+        if (status.currentAsOfMillis() != null) {
+            out.gauge("current_as_of_seconds", "When it was last current.", status.currentAsOfMillis() / 1000);
+        }
+        out.gauge("depot_cut_off", "1 if this train's depot reaches no other.", status.depotCutOff() ? 1 : 0);
+        out.gauge("unsent_writes", "Writes made here that no peer has confirmed.", status.unsentWrites());
+        out.gauge("clock_map_entries", "Entries in the newest map.", status.clockMapEntries());
+        out.gauge("stamps_ahead_seconds", "How far stamps lead this wall clock.", status.stampsAheadMillis() / 1e3);
+        out.gauge("disk_full", "1 while writes are refused for lack of room.", status.diskFull() ? 1 : 0);
+        ReplicaStatus.LogSize log = status.log();
+        out.gauge("log_writes", "Writes in the log.", log.writes());
+        out.gauge("log_bytes", "Size of the log.", log.bytes());
+        out.gauge("log_oldest_age_seconds", "How far back the log goes.", log.oldestAgeSeconds());
+        out.gauge("log_leases", "Catch-ups that are holding the log.", log.leases());
+        if (status.reclaiming().afterSeconds() instanceof Long afterSeconds) {
+            out.gauge("reclaim_after_seconds", "How long tombstones are kept.", afterSeconds);
+            out.gauge(
+                    "reclaim_overdue_seconds",
+                    "How much longer the oldest have been.",
+                    status.reclaiming().overdueSeconds());
+        }
+    }
+
+    private static void scrub(ReplicaStatus.Scrub scrub, Exposition out) {
+        out.counter("scrub_bytes_total", "Bytes of log and store read in search of damage.", scrub.bytes());
+        if (scrub.completedMillis() instanceof Long millis) {
+            out.gauge("scrub_completed_seconds", "When the scrub last reached the end of the store.", millis / 1000);
+        }
+        out.counter("scrub_log_faults_total", "Files of the log that the scrub found damaged.", scrub.logFaults());
+        out.gauge("store_damaged", "1 while a damaged store waits to be replaced.", scrub.storeDamaged() ? 1 : 0);
+        out.counter("compared_records_total", "Records compared with a depot's.", scrub.comparedRecords());
+        out.counter("divergences_total", "Ranges in which records differed from a peer's.", scrub.divergences());
+    }
+
+    private static void traffic(ReplicaStatus status, Exposition out) {
+        ReplicaStatus.Received received = status.received();
+        out.counter("received_deltas_total", "Deltas begun.", received.deltas());
+        out.counter(
+                "received_snapshots_total", "Snapshots installed for a gap that no log covered.", received.snapshots());
+        out.counter(
+                "received_compacted_total",
+                "Catch-ups that came compacted, though a log covered the gap.",
+                received.compacted());
+        out.counter("received_writes_total", "Writes newly logged from peers.", received.writes());
+        out.counter("received_duplicates_total", "Writes that came though already held.", received.duplicates());
+        out.counter("received_bytes_total", "Bytes read from links.", received.bytes());
+        ReplicaStatus.Sent sent = status.sent();
+        out.counter("sent_deltas_total", "Deltas begun for peers.", sent.deltas());
+        out.counter("sent_snapshots_total", "Snapshots begun for peers.", sent.snapshots());
+        out.counter("sent_writes_total", "Writes sent to peers.", sent.writes());
+        out.counter("sent_bytes_total", "Bytes sent to peers.", sent.bytes());
+        out.counter("broken_leases_total", "Catch-ups cut short to make room.", sent.brokenLeases());
+    }
+
+    private static void uplink(ReplicaStatus.Uplink uplink, Exposition out) {
+        if (uplink.statedBytesPerSecond() instanceof Long stated) {
+            out.gauge("uplink_stated_bytes_per_second", "The rate that --uplink gave.", stated);
+        }
+        List<Long> waits = uplink.backlogs().stream()
+                .map(ReplicaStatus.Backlog::startsInSeconds)
+                .filter(Objects::nonNull)
+                .toList();
+        long bytesLeft = uplink.backlogs().stream()
+                .mapToLong(ReplicaStatus.Backlog::bytesLeft)
+                .sum();
+        out.gauge(
+                "uplink_bytes_per_second", "What this depot is sending, over all its links.", uplink.bytesPerSecond());
+        out.gauge(
+                "uplink_backlogs_running",
+                "Backlogs that it is sending.",
+                uplink.backlogs().size() - waits.size());
+        out.gauge("uplink_backlogs_queued", "Backlogs that wait for room on its link.", waits.size());
+        out.gauge("uplink_backlog_bytes", "What is left of both kinds.", bytesLeft);
+        out.gauge(
+                "uplink_wait_seconds",
+                "Until the last in the queue starts.",
+                waits.stream().reduce(0L, Math::max));
+    }
+
+    private static void peers(ReplicaStatus status, Exposition out) {
+        // For a moment a peer can have two links, and a series must not come twice.
+        Map<String, ReplicaStatus.Link> links = new TreeMap<>();
+        status.links().stream()
+                .sorted(Comparator.comparing(ReplicaStatus.Link::up))
+                .forEach(link -> links.put(link.peer(), link));
+        byPeer(out, "link_up", "1 if the link is up.", links, link -> link.up() ? 1 : 0);
+        byPeer(
+                out,
+                "link_missing_writes",
+                "Writes that the peer has for us.",
+                links,
+                ReplicaStatus.Link::missingWrites);
+        byPeer(
+                out,
+                "link_queue_place",
+                "Our place in the peer's queue, or 0.",
+                links,
+                link -> Objects.requireNonNullElse(link.queuePlace(), 0));
+        byPeer(out, "link_peer_missing_writes", "Writes that it lacks.", links, ReplicaStatus.Link::peerMissingWrites);
+        byPeer(
+                out,
+                "link_peer_follows_neighbour",
+                "1 if the peer is a train that gets its writes from a neighbour.",
+                links,
+                link -> link.peerFollows() == null ? 0 : 1);
+        if (status.source() instanceof String source) {
+            out.family("source", "gauge", "1 for the depot or neighbour that this train gets its writes from.");
+            out.sample("source", "peer", source, 1);
+        }
+        List<ReplicaStatus.Absent> absent = status.absent();
+        out.family("absent_seconds_until_snapshot", "gauge", "Until an absent peer falls off the log.");
+        absent.forEach(
+                peer -> out.sample("absent_seconds_until_snapshot", "peer", peer.peer(), peer.secondsUntilSnapshot()));
+    }
+
+    private static void versions(ReplicaStatus status, Exposition out) {
+        out.gauge("link_version", "The newest version of the protocol that it speaks.", status.linkVersion());
+        out.gauge("min_peer_version", "The oldest that it serves.", status.minPeerVersion());
+        Map<String, Integer> versions = new TreeMap<>();
+        status.absent().forEach(peer -> versions.put(peer.peer(), peer.version()));
+        for (ReplicaStatus.Link link : status.links()) {
+            if (link.version() instanceof Integer version) {
+                versions.put(link.peer(), version);
+            }
+        }
+        out.family("peer_version", "gauge", "The version of the present or last link with a peer.");
+        versions.forEach((peer, version) -> out.sample("peer_version", "peer", peer, version));
+    }
+
+    private static void byPeer(
+            Exposition out,
+            String name,
+            String help,
+            Map<String, ReplicaStatus.Link> links,
+            ToLongFunction<ReplicaStatus.Link> value) {
+        out.family(name, "gauge", help);
+        links.forEach((peer, link) -> out.sample(name, "peer", peer, value.applyAsLong(link)));
+    }
+
+    private void process(Exposition out) {
+        Vitals now = vitals.get();
+        out.family("http_responses_total", "counter", "Answers to clients, by status code.");
+        answers.forEach((code, count) -> out.sample("http_responses_total", "code", code.toString(), count.sum()));
+        out.gauge("http_connections", "Clients' open connections.", now.httpConnections());
+        out.counter("refused_links_total", "Links that failed before their first frame.", now.refusedLinks());
+        out.counter(
+                "refused_as_revoked_total", "Those of them that had a revoked certificate.", now.refusedAsRevoked());
+        out.gauge("revoked_certificates", "Certificates that it knows to be revoked.", now.revokedCertificates());
+        out.gauge(
+                "security_files_unusable",
+                "1 while new certificates or tokens are ignored.",
+                now.securityWarning() == null ? 0 : 1);
+        out.gauge("bbr_missing", "1 if this host keeps BBR from its links.", now.networkWarning() == null ? 0 : 1);
+        out.gauge("salvage", "1 while a damaged log or store is set aside.", now.hasSalvage() ? 1 : 0);
+        if (now.certificateExpiry() instanceof Instant expiry) {
+            out.gauge("certificate_expiry_seconds", "When this replica's certificate ends.", expiry.getEpochSecond());
+        }
+        Runtime runtime = Runtime.getRuntime();
+        out.gauge("heap_used_bytes", "Java heap in use.", runtime.totalMemory() - runtime.freeMemory());
+        ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .ifPresent(cpu -> out.counter("cpu_seconds_total", "Processor time used.", cpu.toMillis() / 1e3));
+    }
+}

@@ -1,0 +1,66 @@
+package tideline.server.api.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.server.api.HttpApi;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.http.Problem;
+import tideline.server.http.Response;
+import tideline.sync.model.ClockMaps;
+import tideline.sync.model.ReplicaStatus;
+
+/** The calls in which a replica tells of itself. */
+public record StatusCalls(BlockingReplica replica, Metrics metrics) {
+    public Response status() throws IOException {
+        ReplicaStatus status = replica.status();
+        Metrics.Vitals vitals = metrics.vitals();
+        Response answer = JsonOutput.object(200, json -> {
+            JsonOutput.writeMembers(json, status);
+            json.writeStringField("network_warning", vitals.networkWarning());
+            json.writeNumberField("revoked_certificates", vitals.revokedCertificates());
+            json.writeStringField("security_warning", vitals.securityWarning());
+        });
+        return HttpApi.stamp(answer, status.state());
+    }
+
+    /** Healthy means able to save a write. A train in a tunnel is healthy, and restarting it would mend nothing. */
+    public Response health() throws IOException {
+        ReplicaStatus status = replica.status();
+        if (status.diskFull()) {
+            throw Problem.unavailable("The disk is full. Free some space; reads go on meanwhile.");
+        }
+        Response healthy = JsonOutput.object(200, json -> {
+            json.writeBooleanField("healthy", true);
+            json.writeStringField("state", status.state().toString());
+        });
+        return HttpApi.stamp(healthy, status.state());
+    }
+
+    public Response clocks() throws IOException {
+        ClockMaps maps = replica.maps();
+        return JsonOutput.object(200, json -> {
+            writeMap("newest", maps.newest(), json);
+            writeMap("oldest", maps.oldest(), json);
+            writeMap("reclaimed", replica.storage().store().reclaimed(), json);
+        });
+    }
+
+    public Response prometheus() throws IOException {
+        String text = metrics.render(replica.status(), replica.storage().disk().usableBytes());
+        return Response.of(200, Exposition.CONTENT_TYPE, out -> out.write(text.getBytes(UTF_8)));
+    }
+
+    private void writeMap(String name, ClockMap map, JsonGenerator json) throws IOException {
+        Lineage lineage = replica.storage().lineage();
+        json.writeArrayFieldStart(name);
+        for (String head : map.heads().stream().map(lineage::format).sorted().toList()) {
+            json.writeString(head);
+        }
+        json.writeEndArray();
+    }
+}

@@ -1,0 +1,57 @@
+package tideline.server.api.auth;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.IOException;
+import tideline.server.api.HttpApi;
+import tideline.server.http.Handler;
+import tideline.server.http.Problem;
+import tideline.server.http.Request;
+import tideline.server.http.Response;
+
+/**
+ * Tells browsers that pages from the allowed origins may call the API and read its answers (CORS). It grants nothing
+ * else: such a page needs a token if anybody does.
+ */
+public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handler {
+    /** Chromium remembers a preflight for no longer. */
+    private static final String PREFLIGHT_SECONDS = "7200";
+
+    @Override
+    public Response handle(Request request) throws IOException {
+        boolean isPreflight =
+                request.method().equals("OPTIONS") && request.header("Access-Control-Request-Method") != null;
+        if (!isPreflight) {
+            return api.handle(request);
+        }
+        if (!allowed.contains(request.header("Origin"))) {
+            throw SameOriginPolicy.otherSite();
+        }
+        Response permission = Response.of(200, "text/plain", _ -> {})
+                .header("Access-Control-Allow-Methods", "GET, PUT, PATCH, DELETE, POST")
+                // A page from the public internet must also be let into the private network that a replica is on.
+                .header("Access-Control-Allow-Private-Network", "true")
+                .header("Access-Control-Max-Age", PREFLIGHT_SECONDS);
+        return request.listHeader("Access-Control-Request-Headers") instanceof String names
+                ? permission.header("Access-Control-Allow-Headers", names)
+                : permission;
+    }
+
+    @Override
+    public Response explain(Problem problem) {
+        return api.explain(problem);
+    }
+
+    /** Refusals need these too, or a page would see a network error in place of the reason. */
+    @Override
+    public void addHeaders(HttpHeaders asked, Response response) {
+        if (allowed.origins().isEmpty()) {
+            return;
+        }
+        response.header("Vary", "Origin");
+        String origin = asked.get("Origin");
+        if (allowed.contains(origin)) {
+            response.header("Access-Control-Allow-Origin", origin)
+                    .header("Access-Control-Expose-Headers", "ETag, Retry-After, " + HttpApi.STATE_HEADER);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package tideline.server.api.call;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tideline.base.budget.DiskBudget;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.server.http.Request;
+import tideline.server.net.ThreadedLoop;
+import tideline.sync.Replica;
+import tideline.sync.host.Storage;
+import tideline.sync.model.ClockMaps;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.WriteOutcome;
+
+/** The replica as a request's thread sees it: each call crosses to the loop, and blocks until there is an answer. */
+public final class BlockingReplica {
+    private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final Replica replica;
+    private final ThreadedLoop loop;
+    private final Storage storage;
+    private final DiskBudget disk;
+    private final Set<Runnable> cancellers = ConcurrentHashMap.newKeySet();
+    private volatile boolean stopping;
+
+    public BlockingReplica(Replica replica, ThreadedLoop loop, Storage storage, DiskBudget disk) {
+        this.replica = replica;
+        this.loop = loop;
+        this.storage = storage;
+        this.disk = disk;
+    }
+
+    /** Cuts short every wait and feed, so that a shutdown need not sit them out. Writes still finish. */
+    public void beginShutdown() {
+        stopping = true;
+    }
+
+    /** Lets go of the requests that the loop, now halted, will never answer. */
+    public void endShutdown() {
+        cancellers.forEach(Runnable::run);
+    }
+
+    /** See {@link Replica#holdsTransfers}. */
+    public boolean holdsTransfers() {
+        try {
+            return ask(replica::holdsTransfers);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Stops the replica, as if its own work had met the failure. */
+    public void fail(RuntimeException failure) {
+        loop.execute(() -> {
+            throw failure;
+        });
+    }
+
+    public boolean isStopping() {
+        return stopping;
+    }
+
+    public Storage storage() {
+        return storage;
+    }
+
+    public ReplicaState state() {
+        return replica.state();
+    }
+
+    public ReplicaStatus status() throws IOException {
+        return ask(replica::status);
+    }
+
+    public ClockMaps maps() throws IOException {
+        return ask(replica::maps);
+    }
+
+    /** Waits for as long as it takes: under overload a write is late, never refused. */
+    public WriteOutcome write(List<Edit> edits) throws IOException {
+        return disk.makingRoom(
+                () -> {
+                    var outcome = new CompletableFuture<WriteOutcome>();
+                    loop.execute(() -> replica.write(edits, outcome::complete));
+                    return await(outcome);
+                },
+                WriteOutcome.DiskFull.class::isInstance);
+    }
+
+    public boolean awaitReadable(Tag tag, Duration timeout, Request request) throws IOException {
+        return replica.readable().headTick(tag.clock()) >= tag.tick()
+                || awaitCondition(then -> replica.whenReadable(tag, then), timeout, request::clientHasGone);
+    }
+
+    public boolean awaitCurrent(Duration timeout, Request request) throws IOException {
+        return state() == ReplicaState.CURRENT || awaitCondition(replica::whenCurrent, timeout, request::clientHasGone);
+    }
+
+    /** A saved write cannot be refused, so no limit counts these. They stop waiting when connections run out. */
+    public boolean awaitOnPeer(Tag tag, Duration timeout, Request request) throws IOException {
+        return awaitCondition(
+                then -> replica.whenOnPeer(tag, then),
+                timeout,
+                () -> request.clientHasGone() || request.isConnectionWanted());
+    }
+
+    /** @param watch is given what to run once the condition holds, and returns what cancels that */
+    private boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, BooleanSupplier givesUp)
+            throws IOException {
+        var met = new CompletableFuture<Boolean>();
+        var cancel = new CompletableFuture<Runnable>();
+        loop.execute(() -> cancel.complete(watch.apply(() -> met.complete(true))));
+        long deadline = System.nanoTime() + timeout.toNanos();
+        for (long left = timeout.toNanos(); left > 0; left = deadline - System.nanoTime()) {
+            if (poll(met, Math.min(left, RECHECK_NANOS)) != null) {
+                return true;
+            }
+            if (stopping || loop.isHalted() || givesUp.getAsBoolean()) {
+                break;
+            }
+        }
+        // The loop has the last word, so even the shortest wait sees a condition that already holds.
+        loop.execute(() -> {
+            cancel.join().run();
+            met.complete(false);
+        });
+        return await(met);
+    }
+
+    private <T> T ask(Supplier<T> question) throws IOException {
+        var answer = new CompletableFuture<T>();
+        loop.execute(() -> answer.complete(question.get()));
+        return await(answer);
+    }
+
+    private <T> T await(CompletableFuture<T> answer) throws IOException {
+        Runnable cancel = () -> answer.cancel(false);
+        cancellers.add(cancel);
+        try {
+            if (loop.isHalted()) {
+                cancel.run();
+            }
+            return answer.join();
+        } catch (CancellationException e) {
+            // A write may or may not be in the log by now. Only hanging up says so truthfully.
+            throw new IOException("the replica has stopped", e);
+        } finally {
+            cancellers.remove(cancel);
+        }
+    }
+
+    private static <T> @Nullable T poll(CompletableFuture<T> future, long nanos) {
+        try {
+            return future.get(nanos, TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            return null;
+        } catch (InterruptedException | ExecutionException e) {
+            throw new CompletionException(e);
+        }
+    }
+}

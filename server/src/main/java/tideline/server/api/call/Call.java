@@ -1,0 +1,84 @@
+package tideline.server.api.call;
+
+import static tideline.server.http.Problem.badRequest;
+import static tideline.server.http.Problem.quote;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Precondition;
+import tideline.server.api.auth.Authorisation;
+import tideline.server.api.json.InputChecks;
+import tideline.server.http.Request;
+import tideline.server.http.RequestTarget;
+import tideline.server.text.Units;
+
+/** A request that has found its route, with its parameters. One that is given empty counts as left out. */
+public record Call(Request request, RequestTarget target, Authorisation authorisation) {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 10_000;
+
+    public @Nullable String parameter(String name) {
+        return target.parameter(name);
+    }
+
+    public String text(String name) {
+        return Objects.requireNonNullElse(parameter(name), "");
+    }
+
+    /** For routes under /v1/records. */
+    public String collectionInPath() {
+        return InputChecks.collection(target.path().get(2));
+    }
+
+    /** For routes under /v1/records/{collection}. */
+    public Key key() {
+        return InputChecks.key(target.path().get(2), target.path().get(3));
+    }
+
+    public @Nullable String collectionFilter() {
+        String name = parameter("collection");
+        return name == null ? null : InputChecks.collection(name);
+    }
+
+    /** With commas between the tags, or with the parameter repeated, as generated clients send a list. */
+    public List<Tag> resolves() {
+        return target.query().getOrDefault("resolves", List.of()).stream()
+                .filter(tags -> !tags.isEmpty())
+                .flatMap(tags -> Arrays.stream(tags.split(",", -1)))
+                .map(InputChecks::tag)
+                .toList();
+    }
+
+    public Precondition precondition() {
+        return InputChecks.precondition(request.listHeader("If-Match"), request.listHeader("If-None-Match"));
+    }
+
+    public int limit() {
+        String text = parameter("limit");
+        if (text == null) {
+            return DEFAULT_LIMIT;
+        }
+        int limit = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
+        if (limit < 1 || limit > MAX_LIMIT) {
+            throw badRequest("The limit must be a whole number from 1 to 10000, not " + quote(text) + ".");
+        }
+        return limit;
+    }
+
+    public Duration timeout() {
+        String text = parameter("timeout");
+        try {
+            Duration timeout = text == null ? DEFAULT_TIMEOUT : Units.duration(text);
+            return timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT;
+        } catch (IllegalArgumentException e) {
+            throw badRequest("The timeout is " + e.getMessage() + ".");
+        }
+    }
+}

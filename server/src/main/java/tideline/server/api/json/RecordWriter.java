@@ -1,0 +1,122 @@
+package tideline.server.api.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.clock.Stamps;
+import tideline.record.Field;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Write;
+
+/**
+ * Records and writes as clients see them.
+ *
+ * @param shown what is wanted of a field, or null for nothing
+ */
+public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, @Nullable Field> shown) {
+    public RecordWriter(JsonGenerator json, Lineage lineage) {
+        this(json, lineage, field -> field);
+    }
+
+    private static final SerializableString VALUE = new SerializedString("value");
+    private static final SerializableString TAG = new SerializedString("tag");
+
+    /** For answers whose path already names the collection. */
+    public void write(Merged record) throws IOException {
+        json.writeStartObject();
+        writeMembers(record);
+        json.writeEndObject();
+    }
+
+    public void writeWithCollection(Merged record) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("collection", record.key().collection());
+        writeMembers(record);
+        json.writeEndObject();
+    }
+
+    /** An export never gains a field, since the replicas of a mixed fleet are compared by it. */
+    public void writeForExport(Merged record) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("collection", record.key().collection());
+        writeContent(record);
+        json.writeEndObject();
+    }
+
+    public void writeMembers(Merged record) throws IOException {
+        writeContent(record);
+        json.writeNumberField("written_at_millis", Stamps.millis(record.stamp()));
+    }
+
+    private void writeContent(Merged record) throws IOException {
+        json.writeStringField("id", record.key().id());
+        writeBody(record.body());
+        json.writeStringField("tag", lineage.format(record.tag()));
+        writeConflicts(record.conflicts());
+    }
+
+    /** In the form of a batch's line, with the tag added. */
+    public void writeChange(Write write) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("op", write.op().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("collection", write.key().collection());
+        json.writeStringField("id", write.key().id());
+        if (write.op() != Op.DELETE) {
+            writeBody(write.fields());
+        }
+        json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("tag", lineage.format(write.tag()));
+        json.writeEndObject();
+    }
+
+    private void writeBody(List<Field> fields) throws IOException {
+        json.writeObjectFieldStart("body");
+        for (Field field : fields) {
+            if (shown.apply(field) instanceof Field part) {
+                json.writeFieldName(part.name());
+                writeValue(part);
+            }
+        }
+        json.writeEndObject();
+    }
+
+    private void writeConflicts(List<Merged.Conflict> conflicts) throws IOException {
+        json.writeObjectFieldStart("conflicts");
+        String name = null;
+        for (Merged.Conflict conflict : conflicts) {
+            if (!(shown.apply(conflict.field()) instanceof Field part)) {
+                continue;
+            }
+            if (!part.name().equals(name)) {
+                if (name != null) {
+                    json.writeEndArray();
+                }
+                name = part.name();
+                json.writeArrayFieldStart(name);
+            }
+            json.writeStartObject();
+            json.writeFieldName(VALUE);
+            writeValue(part);
+            json.writeFieldName(TAG);
+            json.writeString(lineage.format(conflict.tag()));
+            json.writeEndObject();
+        }
+        if (name != null) {
+            json.writeEndArray();
+        }
+        json.writeEndObject();
+    }
+
+    private void writeValue(Field field) throws IOException {
+        json.writeRawValue(field.json() == null ? "null" : new String(field.json(), UTF_8));
+    }
+}

@@ -1,0 +1,69 @@
+package tideline.server.api.queries;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import tideline.base.budget.Limit;
+import tideline.query.FieldPath;
+import tideline.query.index.IndexDefinition;
+import tideline.query.index.IndexStatus;
+import tideline.query.index.QueryEngine;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.server.api.call.Call;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.api.records.RecordWrites;
+import tideline.server.http.Response;
+
+/** The calls that define, drop and list indexes. A definition is a record, so the first two are writes. */
+public record IndexCalls(QueryEngine engine, RecordWrites writes) {
+    public Response put(Call call) throws IOException {
+        Key key = key(call);
+        Limit limit = Limit.INDEX_DEFINITION_BYTES;
+        Edit edit = IndexDefinition.toEdit(key, call.request().body(limit.max(), limit.explanation()));
+        long others = engine.refreshIndexes().stream()
+                .filter(index -> !index.definition().key().equals(key))
+                .count();
+        Limit.INDEXES.require(others + 1);
+        return save(edit, call);
+    }
+
+    public Response delete(Call call) throws IOException {
+        return save(new Edit(Op.DELETE, Merge.LATEST, key(call), List.of(), List.of()), call);
+    }
+
+    public Response list() {
+        List<IndexStatus> indexes = engine.refreshIndexes();
+        return JsonOutput.object(200, json -> {
+            json.writeArrayFieldStart("indexes");
+            for (IndexStatus index : indexes) {
+                json.writeStartObject();
+                json.writeStringField("collection", index.definition().collection());
+                json.writeStringField("name", index.definition().name());
+                json.writeArrayFieldStart("fields");
+                for (FieldPath field : index.definition().fields()) {
+                    json.writeString(field.toString());
+                }
+                json.writeEndArray();
+                json.writeStringField("state", index.phase().name().toLowerCase(Locale.ROOT));
+                json.writeNumberField("records_read", index.records());
+                json.writeNumberField("behind_writes", index.waitingChanges());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        });
+    }
+
+    private Response save(Edit edit, Call call) throws IOException {
+        Response response = writes.one(edit, call);
+        engine.refreshIndexes();
+        return response;
+    }
+
+    private static Key key(Call call) {
+        return IndexDefinition.keyOf(
+                call.target().path().get(2), call.target().path().get(3));
+    }
+}

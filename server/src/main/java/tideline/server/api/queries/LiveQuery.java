@@ -1,0 +1,91 @@
+package tideline.server.api.queries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import tideline.clock.ClockMap;
+import tideline.server.api.auth.Tokens;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.http.Request;
+
+/**
+ * One client's live query: it is run again whenever the store has changed, and its answer is sent if that differs.
+ * Watching the store's map, and not the log, means that a snapshot is a change like any other.
+ */
+final class LiveQuery {
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A busy store is always changing, so a query rests this many times as long as it ran. */
+    private static final int REST_RATIO = 4;
+
+    interface Run {
+        void answerTo(QueryCalls.Receiver receiver) throws IOException;
+    }
+
+    private final BlockingReplica replica;
+    private final Request request;
+    private final OutputStream client;
+    private byte[] sentHash = {};
+
+    /** A run may be abandoned and begun again, so this counts as sent only once the run has returned. */
+    private byte[] writtenHash = {};
+
+    private long sentNanos = System.nanoTime();
+
+    LiveQuery(BlockingReplica replica, Request request, OutputStream client) {
+        this.replica = replica;
+        this.request = request;
+        this.client = client;
+    }
+
+    void follow(Run query) throws IOException {
+        while (!replica.isStopping()) {
+            ClockMap before = replica.storage().store().applied();
+            long startNanos = System.nanoTime();
+            query.answerTo(this::writeIfChanged);
+            long endNanos = System.nanoTime();
+            if (!Arrays.equals(sentHash, writtenHash)) {
+                sentHash = writtenHash;
+                flush();
+            }
+            awaitChange(before, endNanos + REST_RATIO * (endNanos - startNanos));
+        }
+    }
+
+    private void writeIfChanged(JsonOutput.Content answer, OutputStream out) throws IOException {
+        MessageDigest hash = Tokens.sha256();
+        JsonOutput.writeObject(new DigestOutputStream(OutputStream.nullOutputStream(), hash), answer);
+        writtenHash = hash.digest();
+        if (!Arrays.equals(sentHash, writtenHash)) {
+            out.write("event: result\ndata: ".getBytes(UTF_8));
+            JsonOutput.writeObject(out, answer);
+            out.write('\n');
+        }
+    }
+
+    private void awaitChange(ClockMap before, long notBeforeNanos) throws IOException {
+        do {
+            LockSupport.parkNanos(POLL_NANOS);
+            request.requireClient();
+            if (System.nanoTime() - sentNanos > KEEP_ALIVE_NANOS) {
+                client.write(": still here\n\n".getBytes(UTF_8));
+                flush();
+            }
+        } while (!replica.isStopping()
+                && (System.nanoTime() - notBeforeNanos < 0
+                        || replica.storage().store().applied().equals(before)));
+    }
+
+    private void flush() throws IOException {
+        client.flush();
+        sentNanos = System.nanoTime();
+    }
+}

@@ -1,0 +1,187 @@
+package tideline.server.api.queries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.base.budget.Limit;
+import tideline.clock.Lineage;
+import tideline.query.Bookmark;
+import tideline.query.Projection;
+import tideline.query.Query;
+import tideline.query.QueryExecutor;
+import tideline.query.ViewSource;
+import tideline.query.index.ConflictSearch;
+import tideline.query.index.IndexBuildingException;
+import tideline.query.index.QueryEngine;
+import tideline.query.index.QueryEngine.IfBuilding;
+import tideline.query.index.QueryEngine.Result;
+import tideline.record.Key;
+import tideline.server.api.HttpApi;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.call.ReadScheduler;
+import tideline.server.api.json.InputChecks;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.api.json.RecordWriter;
+import tideline.server.api.records.RecordReads;
+import tideline.server.http.Problem;
+import tideline.server.http.Quota;
+import tideline.server.http.Request;
+import tideline.server.http.Response;
+import tideline.store.api.View;
+import tideline.sync.model.ReplicaState;
+
+/** The calls that search: queries, live queries, and the list of conflicts. */
+public final class QueryCalls {
+    /** Every read may keep this much text while it waits. A query of 64 KB still has room for its bookmark. */
+    private static final int LARGE_QUERY_BYTES = 72 << 10;
+
+    /** Takes an answer, which it may write any number of times, but only before it returns. */
+    interface Receiver {
+        void take(JsonOutput.Content members, OutputStream out) throws IOException;
+    }
+
+    private final BlockingReplica replica;
+    private final Lineage lineage;
+    private final RecordReads reads;
+    private final QueryEngine engine;
+    private final ReadScheduler scheduler;
+    private final Quota largeQueries = new Quota(Limit.LARGE_QUERIES);
+    private final Quota liveQueries = new Quota(Limit.LIVE_QUERIES);
+
+    public QueryCalls(BlockingReplica replica, RecordReads reads, QueryEngine engine, ReadScheduler scheduler) {
+        this.reads = reads;
+        this.replica = replica;
+        this.lineage = replica.storage().lineage();
+        this.engine = engine;
+        this.scheduler = scheduler;
+        engine.yieldTo(scheduler::awaitQueued);
+    }
+
+    public Response query(Call call) throws IOException {
+        Request request = call.request();
+        byte[] text = request.body(Limit.QUERY_BYTES.max(), Limit.QUERY_BYTES.explanation());
+        if (text.length > LARGE_QUERY_BYTES) {
+            request.join(largeQueries);
+        }
+        request.releaseBody();
+        var query = new PendingQuery(text, request, scheduler);
+        ReplicaState state = reads.awaitCondition(call);
+        Receiver asObject = (members, out) -> JsonOutput.writeObject(out, members);
+        return HttpApi.stamp(Response.of(200, JsonOutput.JSON_TYPE, out -> run(query, request, asObject, out)), state);
+    }
+
+    public Response live(Call call) throws IOException {
+        if (!(call.parameter("q") instanceof String text)) {
+            throw Problem.badRequest("Give the query as the parameter 'q', in JSON.");
+        }
+        Request request = call.request();
+        request.join(liveQueries);
+        var query = new PendingQuery(text.getBytes(UTF_8), request, scheduler);
+        Response response = Response.of(
+                200,
+                "text/event-stream",
+                out -> new LiveQuery(replica, request, out).follow(receiver -> run(query, request, receiver, out)));
+        return response.header("Cache-Control", "no-store");
+    }
+
+    public Response conflicts(Call call) throws IOException {
+        String collection = call.collectionFilter();
+        Key after = conflictsAfter(call, collection);
+        int limit = call.limit();
+        ReplicaState state = reads.awaitCondition(call);
+        engine.indexOfConflicts().await(() -> !call.request().clientHasGone());
+        ReadScheduler.Reading reading = (views, out) -> engine.conflicts(
+                new ConflictSearch(collection, after, limit + 1),
+                views,
+                (result, view) ->
+                        JsonOutput.writeObject(out, json -> writeConflicts(result.found(), limit, view, json)));
+        return HttpApi.stamp(
+                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
+    }
+
+    /** An index can be lost between the wait and the search, to damage or a snapshot. A query waits again, but only once. */
+    private void run(PendingQuery query, Request request, Receiver receiver, OutputStream client) throws IOException {
+        try {
+            run(query, IfBuilding.REFUSE, request, receiver, client);
+        } catch (IndexBuildingException _) {
+            run(query, IfBuilding.SCAN, request, receiver, client);
+        }
+    }
+
+    private void run(PendingQuery query, IfBuilding ifBuilding, Request request, Receiver receiver, OutputStream client)
+            throws IOException {
+        query.inspect(engine::indexesFor).await(() -> !request.clientHasGone());
+        scheduler.run(
+                (views, out) -> search(query.parse(), ifBuilding, views, receiver, out),
+                query.heapBytes(),
+                request,
+                client);
+    }
+
+    private void search(Query query, IfBuilding ifBuilding, ViewSource views, Receiver receiver, OutputStream out)
+            throws IOException {
+        if (query.count()) {
+            engine.search(
+                    query,
+                    QueryExecutor::count,
+                    ifBuilding,
+                    views,
+                    (count, _) -> receiver.take(json -> writeCount(count, json), out));
+        } else {
+            engine.search(
+                    query,
+                    QueryExecutor::page,
+                    ifBuilding,
+                    views,
+                    (page, view) -> receiver.take(json -> writePage(query, page, view, json), out));
+        }
+    }
+
+    private static void writeCount(Result<Long> count, JsonGenerator json) throws IOException {
+        json.writeNumberField("count", count.found());
+        json.writeStringField("index", count.index());
+    }
+
+    private void writePage(Query query, Result<QueryExecutor.Page> page, View view, JsonGenerator json)
+            throws IOException {
+        var writer = query.projection() instanceof Projection projection
+                ? new RecordWriter(json, lineage, projection::apply)
+                : new RecordWriter(json, lineage);
+        json.writeArrayFieldStart("records");
+        for (String id : page.found().ids()) {
+            writer.write(requireNonNull(view.get(new Key(query.collection(), id)), "an index lists a missing record"));
+        }
+        json.writeEndArray();
+        json.writeStringField("bookmark", page.found().bookmark() instanceof Bookmark last ? last.text() : null);
+        json.writeStringField("index", page.index());
+    }
+
+    /** @param keys one more than the limit, if there are more */
+    private void writeConflicts(List<Key> keys, int limit, View view, JsonGenerator json) throws IOException {
+        json.writeArrayFieldStart("records");
+        for (Key key : keys.subList(0, Math.min(limit, keys.size()))) {
+            new RecordWriter(json, lineage).writeWithCollection(requireNonNull(view.get(key)));
+        }
+        json.writeEndArray();
+        Key last = keys.size() > limit ? keys.get(limit - 1) : null;
+        json.writeStringField("next", last == null ? null : last.collection() + "/" + last.id());
+    }
+
+    private static @Nullable Key conflictsAfter(Call call, @Nullable String collection) {
+        String after = call.parameter("after");
+        if (after == null) {
+            return null;
+        }
+        String[] parts = after.split("/", 2);
+        if (parts.length < 2 || (collection != null && !collection.equals(parts[0]))) {
+            throw Problem.badRequest("Give 'after' as the previous page gave 'next': collection/id.");
+        }
+        return InputChecks.key(parts[0], parts[1]);
+    }
+}

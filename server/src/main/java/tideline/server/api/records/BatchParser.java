@@ -1,0 +1,175 @@
+package tideline.server.api.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tideline.server.http.Problem.badRequest;
+import static tideline.server.http.Problem.quote;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.server.api.json.InputChecks;
+import tideline.server.api.json.JsonInput;
+import tideline.server.http.Problem;
+
+/** Reads a batch: an edit to a line, or a JSON array of them. One bad edit refuses them all, by its number. */
+final class BatchParser {
+    static final int MAX_BYTES = 16 << 20;
+    static final String TOO_LARGE = "A batch may have 10,000 lines and 16 MiB at most. Split it.";
+
+    private static final int MAX_LINES = 10_000;
+
+    private BatchParser() {}
+
+    /** @param merge the rule for lines that name none */
+    static List<Edit> parse(byte[] body, Merge merge) {
+        JsonInput json = new JsonInput(body);
+        return json.take('[') ? parseArray(json, merge) : parseLines(body, json, merge);
+    }
+
+    private static List<Edit> parseArray(JsonInput json, Merge merge) {
+        List<Edit> edits = new ArrayList<>();
+        for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
+            requireRoom(edits);
+            try {
+                edits.add(new Line(merge).read(json));
+            } catch (Problem e) {
+                throw blame("element", edits.size() + 1, e);
+            }
+        }
+        if (!json.atEnd()) {
+            throw badRequest("Something follows the JSON array. Send just the one.");
+        }
+        return edits;
+    }
+
+    private static List<Edit> parseLines(byte[] body, JsonInput json, Merge merge) {
+        List<Edit> edits = new ArrayList<>();
+        int start = 0;
+        for (int number = 1; start < body.length; number++) {
+            int end = endOfLine(body, start);
+            json.select(start, end);
+            if (!json.atEnd()) {
+                requireRoom(edits);
+                try {
+                    edits.add(BodyParser.onlyObject(json, new Line(merge)::read));
+                } catch (Problem e) {
+                    throw blame("line", number, e);
+                }
+            }
+            start = end + 1;
+        }
+        return edits;
+    }
+
+    private static void requireRoom(List<Edit> edits) {
+        if (edits.size() == MAX_LINES) {
+            throw Problem.tooLarge(TOO_LARGE);
+        }
+    }
+
+    private static Problem blame(String unit, int number, Problem cause) {
+        return new Problem(
+                cause.status(), "Nothing was saved, because of %s %d. %s".formatted(unit, number, cause.detail()));
+    }
+
+    private static int endOfLine(byte[] body, int start) {
+        int end = start;
+        while (end < body.length && body[end] != '\n') {
+            end++;
+        }
+        return end;
+    }
+
+    /** The members of one line, in whatever order they come. A null one counts as left out. */
+    private static final class Line {
+        private static final List<String> MEMBERS =
+                List.of("op", "collection", "id", "body", "merge", "resolves", "if_match", "if_none_match");
+
+        private @Nullable Op op;
+        private @Nullable String collection;
+        private @Nullable String id;
+        private @Nullable List<Field> body;
+        private Merge merge;
+        private List<Tag> resolves = List.of();
+        private @Nullable String ifMatch;
+        private @Nullable String ifNoneMatch;
+
+        Line(Merge merge) {
+            this.merge = merge;
+        }
+
+        Edit read(JsonInput json) {
+            boolean[] seen = new boolean[MEMBERS.size()];
+            json.require('{');
+            for (boolean more = !json.take('}'); more; more = json.hasAnother('}')) {
+                String member = json.word();
+                int index = MEMBERS.indexOf(member);
+                if (index < 0 || seen[index]) {
+                    throw badRequest(
+                            "Leave out " + quote(member) + ": a line has each of " + MEMBERS + " once at most.");
+                }
+                seen[index] = true;
+                json.require(':');
+                if (json.isAt('n')) {
+                    json.value();
+                } else {
+                    readMember(member, json);
+                }
+            }
+            return edit();
+        }
+
+        private void readMember(String member, JsonInput json) {
+            if (!member.equals("body") && !member.equals("resolves") && !json.isAt('"')) {
+                throw badRequest("Give " + quote(member) + " as a string.");
+            }
+            switch (member) {
+                case "op" -> op = InputChecks.op(json.word());
+                case "collection" -> collection = json.word();
+                case "id" -> id = json.string();
+                case "body" -> body = BodyParser.fields(json);
+                case "merge" -> merge = InputChecks.merge(json.word());
+                case "if_match" -> ifMatch = json.string();
+                case "if_none_match" -> ifNoneMatch = json.string();
+                default -> resolves = tags(json);
+            }
+        }
+
+        private static List<Tag> tags(JsonInput json) {
+            if (!json.take('[')) {
+                throw badRequest("Give 'resolves' as an array of tags.");
+            }
+            List<Tag> tags = new ArrayList<>();
+            for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
+                tags.add(InputChecks.tag(json.isAt('"') ? json.string() : new String(json.value(), UTF_8)));
+            }
+            return tags;
+        }
+
+        private Edit edit() {
+            if (op == null || collection == null || id == null) {
+                throw badRequest("Give every line an 'op', a 'collection' and an 'id'.");
+            }
+            if (op != Op.DELETE && body == null) {
+                throw badRequest("Give a put or a patch a 'body'.");
+            }
+            List<Field> fields = Objects.requireNonNullElse(body, List.of());
+            if (op == Op.DELETE && !fields.isEmpty()) {
+                throw badRequest("A delete has no 'body'. To remove some fields, patch them to null.");
+            }
+            return new Edit(
+                    op,
+                    merge,
+                    InputChecks.writable(InputChecks.key(collection, id)),
+                    BodyParser.forOp(op, fields),
+                    resolves,
+                    InputChecks.precondition(ifMatch, ifNoneMatch));
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package tideline.server.api.records;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HexFormat;
+import tideline.base.budget.Limit;
+import tideline.clock.Lineage;
+import tideline.record.EntityTag;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merged;
+import tideline.record.merge.RecordState;
+import tideline.server.api.HttpApi;
+import tideline.server.api.auth.Tokens;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.call.ReadScheduler;
+import tideline.server.api.call.ReadScheduler.Reading;
+import tideline.server.api.json.InputChecks;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.api.json.RecordWriter;
+import tideline.server.http.Problem;
+import tideline.server.http.Quota;
+import tideline.server.http.Request;
+import tideline.server.http.Response;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.Store;
+import tideline.store.api.View;
+import tideline.sync.model.ReplicaState;
+
+/** The calls that read records. Each reads one view of the store, and holds no more than a record at a time. */
+public final class RecordReads {
+    private static final int SMALL_RECORD_BYTES = 32 * 1024;
+
+    /** Merging more entries than this only to learn that the record is not small would double the cost of reading it. */
+    private static final int MAYBE_SMALL_BYTES = 2 * SMALL_RECORD_BYTES;
+
+    /** U+10FFFF is the last character in byte order, so no legal id comes after this. */
+    private static final String AFTER_EVERY_ID =
+            Character.toString(Character.MAX_CODE_POINT).repeat(Key.MAX_ID_BYTES / 4);
+
+    private final BlockingReplica replica;
+    private final ReadScheduler scheduler;
+    private final Store store;
+    private final Lineage lineage;
+    private final Quota waiting = new Quota(Limit.WAITING_READS);
+
+    public RecordReads(BlockingReplica replica, ReadScheduler scheduler) {
+        this.replica = replica;
+        this.scheduler = scheduler;
+        this.store = replica.storage().store();
+        this.lineage = replica.storage().lineage();
+    }
+
+    public Response get(Call call) throws IOException {
+        Key key = call.key();
+        ReplicaState state = awaitCondition(call);
+        try (View view = store.view()) {
+            if (view.find(key) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
+                Merged record = entries.visible(key);
+                if (record == null) {
+                    throw missing(state);
+                }
+                if (isSmall(record)) {
+                    Response response =
+                            JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
+                    return HttpApi.stamp(response.header("ETag", EntityTag.of(record)), state);
+                }
+            }
+        }
+        return HttpApi.stamp(getLarge(key, state, call.request()), state);
+    }
+
+    public Response scan(Call call) throws IOException {
+        String collection = call.collectionInPath();
+        int limit = call.limit();
+        return object(call, (view, json) -> {
+            RecordCursor records = view.scan(collection, call.text("prefix"), call.text("after"));
+            String last = null;
+            json.writeArrayFieldStart("records");
+            for (int count = 0; count < limit && records.nextRecord() instanceof Merged record; count++) {
+                new RecordWriter(json, lineage).write(record);
+                last = record.key().id();
+            }
+            json.writeEndArray();
+            json.writeStringField("next", records.nextRecord() != null ? last : null);
+        });
+    }
+
+    public Response export(Call call) throws IOException {
+        ReplicaState state = awaitCondition(call);
+        Response response = Response.of(
+                200,
+                "application/x-ndjson",
+                out -> scheduler.stream(Reading.ofView(this::writeExport), call.request(), out));
+        return HttpApi.stamp(response, state);
+    }
+
+    /** The SHA-256 of the export, so that anybody can check it. */
+    public Response digest(Call call) throws IOException {
+        ReplicaState state = awaitCondition(call);
+        Reading reading = asObject((view, json) -> {
+            MessageDigest digest = Tokens.sha256();
+            long count = writeExport(view, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+            json.writeStringField("digest", HexFormat.of().formatHex(digest.digest()));
+            json.writeNumberField("records", count);
+        });
+        return HttpApi.stamp(
+                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.stream(reading, call.request(), out)), state);
+    }
+
+    public Response collections(Call call) throws IOException {
+        return object(call, (view, json) -> {
+            json.writeArrayFieldStart("collections");
+            for (RecordCursor rest = view.all(null); rest.nextRecord() instanceof Merged first; ) {
+                String collection = first.key().collection();
+                rest.close();
+                json.writeString(collection);
+                rest = view.all(new Key(collection, AFTER_EVERY_ID));
+            }
+            json.writeEndArray();
+        });
+    }
+
+    /**
+     * Waits for what the call asks, and returns the state. It is taken before the view: taken after, it could say
+     * {@code current} of data that was read while still catching up.
+     */
+    public ReplicaState awaitCondition(Call call) throws IOException {
+        String condition = call.parameter("wait_for");
+        Duration timeout = call.timeout();
+        if (condition == null) {
+            return replica.state();
+        }
+        call.request().join(waiting);
+        boolean awaitsCurrent = condition.equals("current");
+        boolean holds = awaitsCurrent
+                ? replica.awaitCurrent(timeout, call.request())
+                : replica.awaitReadable(InputChecks.tag(condition), timeout, call.request());
+        call.request().release(waiting.places());
+        call.authorisation().require();
+        if (!holds) {
+            throw Problem.unavailable(
+                    awaitsCurrent
+                            ? "This replica is not current yet. Wait longer, or read without wait_for."
+                            : "That write has not reached this replica yet. Wait longer, or ask its writer.");
+        }
+        return awaitsCurrent ? ReplicaState.CURRENT : replica.state();
+    }
+
+    private interface Members {
+        void write(View view, JsonGenerator json) throws IOException;
+    }
+
+    /** An answer that is one object, made from one view once the call's condition holds. */
+    private Response object(Call call, Members members) throws IOException {
+        ReplicaState state = awaitCondition(call);
+        Reading reading = asObject(members);
+        return HttpApi.stamp(
+                Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
+    }
+
+    private static Reading asObject(Members members) {
+        return Reading.ofView((view, out) -> JsonOutput.writeObject(out, json -> members.write(view, json)));
+    }
+
+    /** The record is read again, since holding it while waiting for the scheduler would defeat the purpose. */
+    private Response getLarge(Key key, ReplicaState state, Request request) throws IOException {
+        HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", JsonOutput.JSON_TYPE);
+        boolean headOnly = request.method().equals("HEAD");
+        Reading reading = Reading.ofView((view, out) -> {
+            Merged record = view.get(key);
+            if (record == null) {
+                throw missing(state);
+            }
+            headers.set("ETag", EntityTag.of(record));
+            if (!headOnly) {
+                JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
+            }
+        });
+        if (headOnly) {
+            scheduler.run(reading, request, OutputStream.nullOutputStream());
+        }
+        return new Response(200, headers, out -> scheduler.run(reading, request, out));
+    }
+
+    private static boolean isSmall(Merged record) {
+        long bytes = 0;
+        for (Field field : record.body()) {
+            bytes += field.heapBytes();
+        }
+        for (Merged.Conflict conflict : record.conflicts()) {
+            bytes += conflict.field().heapBytes();
+        }
+        return bytes <= SMALL_RECORD_BYTES;
+    }
+
+    private long writeExport(View view, OutputStream out) throws IOException {
+        long count = 0;
+        try (JsonGenerator json = JsonOutput.generator(out)) {
+            var writer = new RecordWriter(json, lineage);
+            for (RecordCursor records = view.all(null); records.nextRecord() instanceof Merged record; count++) {
+                writer.writeForExport(record);
+                json.writeRaw('\n');
+            }
+        }
+        return count;
+    }
+
+    /** It carries the state from before the read. */
+    private static Problem missing(ReplicaState state) {
+        Problem problem = state == ReplicaState.RESTORING
+                ? Problem.unavailable("This replica is restoring, so it cannot tell whether the record exists."
+                        + " Ask again with wait_for=current, or ask another replica.")
+                : new Problem(404, "This replica holds no such record. Add wait_for=TAG if you expect a recent write.");
+        return problem.withHeader(HttpApi.STATE_HEADER, state.toString());
+    }
+}

@@ -1,0 +1,133 @@
+package tideline.server.api.records;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Precondition;
+import tideline.record.origin.TooMuchToReplaceException;
+import tideline.server.api.admin.WriteLatencies;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.json.InputChecks;
+import tideline.server.api.json.JsonInput;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.http.Problem;
+import tideline.server.http.Response;
+import tideline.sync.model.WriteOutcome;
+
+/** The calls that change records. Each checks all of its input before it saves any. */
+public final class RecordWrites {
+    private final BlockingReplica replica;
+    private final Lineage lineage;
+    private final PreconditionCost preconditions;
+    private final WriteLatencies latencies;
+
+    public RecordWrites(BlockingReplica replica, PreconditionCost preconditions, WriteLatencies latencies) {
+        this.replica = replica;
+        this.lineage = replica.storage().lineage();
+        this.preconditions = preconditions;
+        this.latencies = latencies;
+    }
+
+    public Response one(Op op, Call call) throws IOException {
+        Key key = InputChecks.writable(call.key());
+        Merge merge = InputChecks.merge(call.parameter("merge"));
+        List<Tag> resolves = call.resolves();
+        Precondition precondition = call.precondition();
+        List<Field> fields = op == Op.DELETE ? List.of() : BodyParser.forOp(op, fields(call));
+        return one(new Edit(op, merge, key, fields, resolves, precondition), call);
+    }
+
+    public Response one(Edit edit, Call call) throws IOException {
+        Duration peerTimeout = peerTimeout(call);
+        Tag tag = save(List.of(edit), call).getFirst();
+        return JsonOutput.object(
+                statusAfterWaiting(tag, peerTimeout, call), json -> json.writeStringField("tag", lineage.format(tag)));
+    }
+
+    public Response batch(Call call) throws IOException {
+        Merge merge = InputChecks.merge(call.parameter("merge"));
+        Duration peerTimeout = peerTimeout(call);
+        if (!(call.precondition() instanceof Precondition.None)) {
+            throw Problem.badRequest("A batch takes its conditions in its lines, as 'if_match' or 'if_none_match'.");
+        }
+        List<Tag> tags =
+                save(BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge), call);
+        int status = tags.isEmpty() ? 200 : statusAfterWaiting(tags.getLast(), peerTimeout, call);
+        // These wait for however long the client takes to read them, outside any budget, so they are packed.
+        long clock = tags.isEmpty() ? 0 : tags.getFirst().clock();
+        long[] ticks = tags.stream().mapToLong(Tag::tick).toArray();
+        return JsonOutput.object(status, json -> {
+            json.writeArrayFieldStart("tags");
+            for (long tick : ticks) {
+                json.writeString(lineage.format(new Tag(clock, tick)));
+            }
+            json.writeEndArray();
+        });
+    }
+
+    private static List<Field> fields(Call call) throws IOException {
+        byte[] body = call.request().body(BodyParser.MAX_BODY_BYTES, BodyParser.BODY_TOO_LARGE);
+        return BodyParser.onlyObject(new JsonInput(body), BodyParser::fields);
+    }
+
+    private List<Tag> save(List<Edit> edits, Call call) throws IOException {
+        if (edits.isEmpty()) {
+            return List.of();
+        }
+        preconditions.admit(edits, call.request());
+        call.authorisation().require();
+        long start = System.nanoTime();
+        WriteOutcome outcome = replica.write(edits);
+        preconditions.release(call.request());
+        return switch (outcome) {
+            case WriteOutcome.Saved(var tags) -> {
+                latencies.record(System.nanoTime() - start, tags.size());
+                yield tags;
+            }
+            case WriteOutcome.DiskFull() ->
+                throw new Problem(507, "The disk is full, and nothing was saved. Free some space, and send it again.");
+            case WriteOutcome.PreconditionFailed(int index) -> throw preconditionFailed(edits.get(index));
+            case WriteOutcome.Failed(TooMuchToReplaceException _) ->
+                throw new Problem(
+                        413,
+                        "Nothing was saved, because this replaces millions of other writers' values, and must list"
+                                + " them. Send fewer records or fields at a time, or use merge=latest.");
+            case WriteOutcome.Failed(var cause) -> throw new IllegalStateException("nothing was saved", cause);
+        };
+    }
+
+    private static Problem preconditionFailed(Edit edit) {
+        String record = Problem.quote(edit.key().collection() + "/" + edit.key().id());
+        String reason = edit.precondition() instanceof Precondition.Absent ? " exists" : " has changed or is not there";
+        return new Problem(412, "Nothing was saved, because " + record + reason + ". Read it, and decide again.");
+    }
+
+    /** How long to wait for a peer, or null for not at all. */
+    private static @Nullable Duration peerTimeout(Call call) {
+        String condition = call.parameter("wait_for");
+        Duration timeout = call.timeout();
+        if (condition != null && !condition.equals("peer")) {
+            throw Problem.badRequest("A write can only wait_for=peer, not for " + Problem.quote(condition) + ".");
+        }
+        return condition == null ? null : timeout;
+    }
+
+    /** The write is saved whether or not a peer has it in time, so that is no error. */
+    private int statusAfterWaiting(Tag tag, @Nullable Duration peerTimeout, Call call) throws IOException {
+        if (peerTimeout == null) {
+            return 200;
+        }
+        // In a tunnel this takes the whole time-out, and other writes must not wait for the memory meanwhile.
+        call.request().releaseBody();
+        return replica.awaitOnPeer(tag, peerTimeout, call.request()) ? 200 : 202;
+    }
+}

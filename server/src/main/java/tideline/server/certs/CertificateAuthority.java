@@ -1,0 +1,136 @@
+package tideline.server.certs;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.X509CertificateHolder;
+import tideline.server.text.PlainNames;
+
+/**
+ * A fleet's certificate authority, kept in one folder:
+ *
+ * <pre>
+ * ca.pem, ca.key   the authority; the key never goes to a replica
+ * issued.txt       a line for each certificate: serial number, name
+ * revoked.pem      the signed list of revoked certificates
+ * NAME/            what replica NAME is given as --tls
+ * </pre>
+ */
+public final class CertificateAuthority {
+    private static final String LEDGER = "issued.txt";
+    private static final Duration VALIDITY = Duration.ofDays(20 * 365);
+    private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
+
+    private final Path dir;
+    private final Signer signer;
+
+    private CertificateAuthority(Path dir, Signer signer) {
+        this.dir = dir;
+        this.signer = signer;
+    }
+
+    public static CertificateAuthority create(Path dir, String fleet) throws IOException, GeneralSecurityException {
+        PlainNames.require("fleet", fleet);
+        if (Files.exists(dir.resolve(Pem.AUTHORITY_KEY))) {
+            throw new IOException(dir + " already holds an authority; use it, or choose another folder");
+        }
+        Files.createDirectories(dir);
+        KeyPair keys = Signer.newKeys();
+        var signer = new Signer(new X500Name("O=Tideline,CN=" + fleet), keys.getPublic(), keys.getPrivate());
+        byte[] certificate = signer.certifyItself(VALIDITY).getEncoded();
+        Pem.write(dir.resolve(Pem.AUTHORITY), Pem.encode("CERTIFICATE", certificate));
+        Pem.write(dir.resolve(Pem.REVOKED), Pem.encode("X509 CRL", signer.revocationList(Set.of())));
+        Pem.write(dir.resolve(LEDGER), "");
+        Pem.write(dir.resolve(Pem.AUTHORITY_KEY), privateKey(keys));
+        return new CertificateAuthority(dir, signer);
+    }
+
+    public static CertificateAuthority open(Path dir) throws IOException, GeneralSecurityException {
+        if (!Files.exists(dir.resolve(Pem.AUTHORITY_KEY))) {
+            throw new IOException(dir + " holds no authority; make one with `tideline certs init`");
+        }
+        X509Certificate certificate =
+                Pem.readCertificates(dir.resolve(Pem.AUTHORITY)).getFirst();
+        var name = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+        var key = Pem.readKey(dir.resolve(Pem.AUTHORITY_KEY), "EC");
+        return new CertificateAuthority(dir, new Signer(name, certificate.getPublicKey(), key));
+    }
+
+    /** Gives a replica a new key and certificate, and returns its folder. Threads may issue side by side. */
+    public Path issue(String name, List<String> hosts, Duration validity) throws IOException, GeneralSecurityException {
+        PlainNames.require("replica", name);
+        List<String> addresses = new ArrayList<>(hosts);
+        addresses.add(name);
+        addresses.addAll(LOOPBACK);
+        KeyPair keys = Signer.newKeys();
+        X509CertificateHolder certificate = signer.certify(name, keys.getPublic(), addresses, validity);
+
+        // The ledger comes first, because a certificate that is not in it could never be revoked.
+        String entry = certificate.getSerialNumber().toString(16) + " " + name + "\n";
+        Files.writeString(dir.resolve(LEDGER), entry, CREATE, APPEND);
+        Path folder = Files.createDirectories(dir.resolve(name));
+        copyInto(folder, Pem.AUTHORITY);
+        copyInto(folder, Pem.REVOKED);
+        Pem.write(folder.resolve(Pem.KEY), privateKey(keys));
+        Pem.write(folder.resolve(Pem.CERTIFICATE), Pem.encode("CERTIFICATE", certificate.getEncoded()));
+        return folder;
+    }
+
+    /** Revokes every certificate issued to these names so far, and puts the new list in each replica's folder. */
+    public void revoke(Collection<String> names) throws IOException, GeneralSecurityException {
+        Set<BigInteger> revoked = revokedSoFar();
+        Set<String> issuedTo = new TreeSet<>();
+        for (String line : Files.readAllLines(dir.resolve(LEDGER))) {
+            String[] entry = line.split(" ", 2);
+            issuedTo.add(entry[1]);
+            if (names.contains(entry[1])) {
+                revoked.add(new BigInteger(entry[0], 16));
+            }
+        }
+        for (String name : names) {
+            if (!issuedTo.contains(name)) {
+                throw new IllegalArgumentException("this authority has issued no certificate to " + name);
+            }
+        }
+        Pem.write(dir.resolve(Pem.REVOKED), Pem.encode("X509 CRL", signer.revocationList(revoked)));
+        for (String name : issuedTo) {
+            if (Files.isDirectory(dir.resolve(name))) {
+                copyInto(dir.resolve(name), Pem.REVOKED);
+            }
+        }
+    }
+
+    private Set<BigInteger> revokedSoFar() throws IOException, GeneralSecurityException {
+        Set<BigInteger> serials = new TreeSet<>();
+        X509CRL list = Pem.readRevocations(dir.resolve(Pem.REVOKED)).getFirst();
+        Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
+        if (entries != null) {
+            entries.forEach(entry -> serials.add(entry.getSerialNumber()));
+        }
+        return serials;
+    }
+
+    private void copyInto(Path folder, String file) throws IOException {
+        Pem.write(folder.resolve(file), Files.readString(dir.resolve(file)));
+    }
+
+    private static String privateKey(KeyPair keys) {
+        return Pem.encode("PRIVATE KEY", keys.getPrivate().getEncoded());
+    }
+}

@@ -1,0 +1,192 @@
+package tideline.server.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking view of one HTTP channel. Netty's thread fills a short queue and stops reading when it is full; the
+ * connection's virtual thread takes from it, and waits when the client is slow to read.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
+final class BlockingChannel extends ChannelInboundHandlerAdapter {
+    sealed interface Part {}
+
+    record Head(HttpRequest request) implements Part {}
+
+    record Content(byte[] bytes, boolean last) implements Part {}
+
+    record Malformed(Throwable cause) implements Part {}
+
+    record End() implements Part {}
+
+    private static final int MAX_QUEUED_PARTS = 2;
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(3);
+    private static final Duration HALF_OPEN = Duration.ofSeconds(2);
+    private static final Duration PIPELINE_PATIENCE = Duration.ofSeconds(2);
+    private static final long NOT_SERVING = Long.MIN_VALUE;
+    private static final long ALARM_MILLIS = 500;
+    private static final Optional<Part> END = Optional.of(new End());
+
+    private final Channel channel;
+    private final HeldPermits permits;
+    private final RequestDecoder decoder;
+    private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
+
+    /** At most two messages are unsent. Netty's own writability will not do, as it flickers while one is handed over. */
+    private ChannelFuture sentBefore;
+
+    private ChannelFuture sent;
+    private volatile long deadlineNanos;
+    private volatile long servingSinceNanos = NOT_SERVING;
+    private volatile boolean inputEnded;
+    private volatile long inputEndedAtNanos;
+
+    BlockingChannel(Channel channel, HeldPermits permits) {
+        this.channel = channel;
+        this.permits = permits;
+        this.decoder = new RequestDecoder(channel, () -> parts.size() < MAX_QUEUED_PARTS);
+        this.sent = channel.newSucceededFuture();
+        this.sentBefore = sent;
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, ByteSpool.PIECE_BYTES));
+        channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+        var alarm = channel.eventLoop()
+                .scheduleWithFixedDelay(this::wakeIfOverdue, ALARM_MILLIS, ALARM_MILLIS, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> alarm.cancel(false));
+    }
+
+    /** The next part, or null if none came in time. Time is kept only to within {@link #ALARM_MILLIS}. */
+    @Nullable
+    Part take(Duration timeout) throws InterruptedIOException {
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
+        try {
+            Optional<Part> part = parts.take();
+            while (part.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                part = parts.take();
+            }
+            if (part.equals(END)) {
+                parts.add(END);
+            } else if (parts.isEmpty()) {
+                decoder.resumeIfPaused();
+            }
+            if (part.orElse(null) instanceof Head) {
+                servingSinceNanos = System.nanoTime();
+            }
+            return part.orElse(null);
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException();
+        }
+    }
+
+    // One coarse alarm for the connection, because a timer for each wait wakes another thread twice a request.
+    private void wakeIfOverdue() {
+        if (parts.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
+            parts.add(Optional.empty());
+        }
+        dropPipelineIfHeldUp();
+    }
+
+    /**
+     * Only reading shows that a client has gone, and reading pauses for requests that are pipelined behind a long one.
+     * So those are dropped, and the connection will close without answering them, which HTTP tells clients to expect.
+     */
+    private void dropPipelineIfHeldUp() {
+        long sinceNanos = servingSinceNanos;
+        if (sinceNanos != NOT_SERVING
+                && System.nanoTime() - sinceNanos > PIPELINE_PATIENCE.toNanos()
+                && decoder.isPaused()
+                && parts.stream().flatMap(Optional::stream).anyMatch(BlockingChannel::endsOrBeginsRequest)) {
+            decoder.discardRest();
+            parts.add(END);
+        }
+    }
+
+    private static boolean endsOrBeginsRequest(Part part) {
+        return part instanceof Head || (part instanceof Content content && content.last());
+    }
+
+    /** Whether some of a request has come, but not all. */
+    boolean isMidRequest() {
+        return decoder.isMidRequest();
+    }
+
+    /** A client that has closed looks like one that has only finished sending, so both get a moment more. */
+    boolean isOpen() {
+        return channel.isActive() && !(inputEnded && System.nanoTime() - inputEndedAtNanos > HALF_OPEN.toNanos());
+    }
+
+    /** Whether the next {@link #send} will return without waiting. */
+    boolean isWritable() {
+        return sentBefore.isDone();
+    }
+
+    void send(Object message) throws IOException {
+        long start = System.nanoTime();
+        while (!sentBefore.awaitUninterruptibly(ALARM_MILLIS)) {
+            Duration patience = permits.areWanted() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
+            if (System.nanoTime() - start > patience.toNanos()) {
+                throw new IOException("the client has stopped reading");
+            }
+        }
+        if (sentBefore.cause() != null) {
+            throw new IOException("the client has gone", sentBefore.cause());
+        }
+        if (message instanceof LastHttpContent) {
+            servingSinceNanos = NOT_SERVING;
+        }
+        sentBefore = sent;
+        sent = channel.writeAndFlush(message);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (((HttpObject) message).decoderResult().isFailure()) {
+            parts.add(Optional.of(
+                    new Malformed(((HttpObject) message).decoderResult().cause())));
+        } else if (message instanceof HttpRequest request) {
+            parts.add(Optional.of(new Head(request)));
+        } else if (message instanceof HttpContent content) {
+            parts.add(Optional.of(
+                    new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent)));
+        }
+        ReferenceCountUtil.release(message);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEndedAtNanos = System.nanoTime();
+            inputEnded = true;
+            parts.add(END);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        parts.add(END);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+    }
+}

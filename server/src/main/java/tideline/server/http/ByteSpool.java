@@ -1,0 +1,125 @@
+package tideline.server.http;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A queue of bytes between a client and the replica: in memory while there is some to spare, and then in a file. */
+final class ByteSpool implements AutoCloseable {
+    static final int PIECE_BYTES = 32 * 1024;
+
+    /** So much of every spool is outside the shared space, so that small calls never depend on large ones. */
+    static final int FREE_BYTES = 16 * 1024;
+
+    private static final int PIECE_OVERHEAD_BYTES = 24;
+    private static final int DISK_STEP_BYTES = 256 * 1024;
+
+    private final SpoolSpace space;
+
+    /** All of these come before anything in the file. */
+    private final Queue<byte[]> pieces = new ArrayDeque<>(2);
+
+    private long memoryBytes;
+    private @Nullable FileChannel file;
+    private long fileReadTo;
+    private long fileWrittenTo;
+    private long diskTakenBytes;
+
+    ByteSpool(SpoolSpace space) {
+        this.space = space;
+    }
+
+    /** How much room it takes. The file's is given back only once all of it has been read. */
+    long sizeBytes() {
+        return memoryBytes + fileWrittenTo;
+    }
+
+    /** Takes over the array. False if there is no room, and then none of it is kept. */
+    boolean offer(byte[] piece) {
+        int cost = piece.length + PIECE_OVERHEAD_BYTES;
+        long charge = chargeFor(memoryBytes + cost) - chargeFor(memoryBytes);
+        if (fileWrittenTo == 0 && (charge == 0 || space.takeMemory(charge))) {
+            memoryBytes += cost;
+            return pieces.add(piece);
+        }
+        return appendToFile(piece);
+    }
+
+    /** The oldest bytes, or null if there are none. */
+    byte @Nullable [] poll() throws IOException {
+        if (pieces.poll() instanceof byte[] piece) {
+            shrinkMemoryTo(memoryBytes - piece.length - PIECE_OVERHEAD_BYTES);
+            return piece;
+        }
+        return file == null || fileWrittenTo == 0 ? null : readFrom(file);
+    }
+
+    @Override
+    public void close() {
+        pieces.clear();
+        shrinkMemoryTo(0);
+        closeFile();
+    }
+
+    private boolean appendToFile(byte[] piece) {
+        while (fileWrittenTo + piece.length > diskTakenBytes) {
+            if (!space.takeDisk(DISK_STEP_BYTES)) {
+                return false;
+            }
+            diskTakenBytes += DISK_STEP_BYTES;
+        }
+        try {
+            file = file == null ? space.newFile() : file;
+            for (ByteBuffer rest = ByteBuffer.wrap(piece); rest.hasRemaining(); ) {
+                file.write(rest, fileWrittenTo + rest.position());
+            }
+        } catch (IOException _) {
+            // Whatever is wrong with the disk, every caller has a slower way that does without it.
+            return false;
+        }
+        fileWrittenTo += piece.length;
+        return true;
+    }
+
+    private byte[] readFrom(FileChannel open) throws IOException {
+        ByteBuffer piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, fileWrittenTo - fileReadTo));
+        while (piece.hasRemaining()) {
+            if (open.read(piece, fileReadTo + piece.position()) < 0) {
+                throw new EOFException("a spool's file is shorter than what was written to it");
+            }
+        }
+        fileReadTo += piece.capacity();
+        if (fileReadTo == fileWrittenTo) {
+            closeFile();
+        }
+        return piece.array();
+    }
+
+    private void shrinkMemoryTo(long bytes) {
+        if (memoryBytes > FREE_BYTES) {
+            space.returnMemory(chargeFor(memoryBytes) - chargeFor(bytes));
+        }
+        memoryBytes = bytes;
+    }
+
+    private void closeFile() {
+        if (diskTakenBytes > 0) {
+            space.returnDisk(diskTakenBytes);
+        }
+        diskTakenBytes = 0;
+        fileReadTo = 0;
+        fileWrittenTo = 0;
+        if (file != null) {
+            space.closeFile(file);
+            file = null;
+        }
+    }
+
+    private static long chargeFor(long memoryBytes) {
+        return Math.max(0, memoryBytes - FREE_BYTES);
+    }
+}

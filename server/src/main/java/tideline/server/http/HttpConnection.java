@@ -1,0 +1,164 @@
+package tideline.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tideline.base.budget.Limit;
+import tideline.base.budget.LimitExceededException;
+
+/** The requests of one connection, answered in order on one virtual thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
+final class HttpConnection implements Runnable {
+    static final long BUSY = Long.MAX_VALUE;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
+    private static final Duration LINGER = Duration.ofSeconds(10);
+
+    private final Channel channel;
+    private final BlockingChannel wire;
+    private final HeldPermits permits;
+    private final Handler handler;
+    private final BodyBudget budget;
+    private volatile long idleSinceNanos = System.nanoTime();
+
+    HttpConnection(Channel channel, Handler handler, BodyBudget budget, HeldPermits permits) {
+        this.permits = permits;
+        this.channel = channel;
+        this.wire = new BlockingChannel(channel, permits);
+        this.handler = handler;
+        this.budget = budget;
+    }
+
+    /** When it last finished an answer, or {@link #BUSY}. */
+    long idleSinceNanos() {
+        return idleSinceNanos;
+    }
+
+    @Override
+    public void run() {
+        try {
+            boolean more = true;
+            while (more) {
+                more = serveNext();
+            }
+        } catch (IOException | Problem e) {
+            LOG.debug("dropped {}: {}", channel.remoteAddress(), e.toString());
+        } finally {
+            permits.releaseAll();
+            hangUp();
+        }
+    }
+
+    /** Closes once what was written has gone out, or the client has had long enough to read it. */
+    void hangUp() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        if (channel.isOpen()) {
+            Runnable close = channel::close;
+            var timer = channel.eventLoop().schedule(close, LINGER.toMillis(), TimeUnit.MILLISECONDS);
+            channel.closeFuture().addListener(_ -> timer.cancel(false));
+        }
+    }
+
+    private boolean serveNext() throws IOException {
+        BlockingChannel.Part part = awaitHead();
+        if (part instanceof BlockingChannel.Head(var head)) {
+            return serve(head);
+        }
+        if (part instanceof BlockingChannel.Malformed(var cause)) {
+            Response response = handler.explain(unreadable(cause)).header("Connection", "close");
+            write(response, new ResponseStream(wire, response, false));
+        }
+        return false;
+    }
+
+    private BlockingChannel.@Nullable Part awaitHead() throws IOException {
+        boolean lastChance = false;
+        while (System.nanoTime() - idleSinceNanos < IDLE_TIMEOUT.toNanos()) {
+            BlockingChannel.Part part = wire.take(HEAD_TIMEOUT);
+            if (part != null || lastChance) {
+                return part;
+            }
+            lastChance = wire.isMidRequest();
+        }
+        return null;
+    }
+
+    private boolean serve(HttpRequest head) throws IOException {
+        idleSinceNanos = BUSY;
+        var request = new Request(head, wire, budget, permits);
+        Response response;
+        try {
+            response = handler.handle(request);
+        } catch (RuntimeException | Error e) {
+            response = explain(head, e);
+        } finally {
+            request.releaseBody();
+        }
+        // A client that always has another request ready is never idle, and would keep newcomers out for ever.
+        boolean keepOpen = answer(head, response, request.leavesConnectionUsable() && !permits.isConnectionWanted());
+        permits.releaseAll();
+        idleSinceNanos = System.nanoTime();
+        request.skipRest();
+        return keepOpen;
+    }
+
+    private boolean answer(HttpRequest head, Response response, boolean usable) throws IOException {
+        boolean modern = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        if (!usable || !modern) {
+            response.header("Connection", usable ? "keep-alive" : "close");
+        }
+        handler.addHeaders(head.headers(), response);
+        var out = new ResponseStream(wire, response, modern);
+        try {
+            if (head.method().equals(HttpMethod.HEAD)) {
+                out.finish();
+            } else {
+                write(response, out);
+            }
+        } catch (RuntimeException | Error e) {
+            Response explanation = explain(head, e);
+            return !out.hasStarted() && answer(head, explanation, usable);
+        }
+        return !response.headers().contains(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, true);
+    }
+
+    private static void write(Response response, ResponseStream out) throws IOException {
+        response.body().writeTo(out);
+        out.finish();
+    }
+
+    private Response explain(HttpRequest head, Throwable failure) {
+        if (failure instanceof Problem problem) {
+            return handler.explain(problem);
+        }
+        if (failure instanceof LimitExceededException exceeded) {
+            return handler.explain(Problem.over(exceeded.limit()));
+        }
+        LOG.error("failed to answer {} {}", head.method(), Problem.quote(head.uri()), failure);
+        return handler.explain(new Problem(500, "The replica failed, and its log says why. Try another replica."));
+    }
+
+    private static Problem unreadable(Throwable cause) {
+        return switch (cause) {
+            case TooLongHttpLineException _ -> Problem.over(Limit.REQUEST_LINE_BYTES);
+            case TooLongHttpHeaderException _ -> Problem.over(Limit.HEADER_BYTES);
+            case LimitExceededException exceeded -> Problem.over(exceeded.limit());
+            default -> Problem.badRequest("This is not a well-formed HTTP/1.1 request.");
+        };
+    }
+}

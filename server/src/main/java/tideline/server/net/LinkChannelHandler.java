@@ -1,0 +1,216 @@
+package tideline.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import tideline.server.certs.Credentials;
+
+/** The socket's side of a link, on the socket's thread: admits the peer, and passes its frames to the loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed close needs no more doing
+final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int FIRST_FRAME_TIMEOUT_SECONDS = 15;
+
+    /** Reading stops while the loop has this many of the socket's reads yet to look at. */
+    private static final int MAX_UNSEEN_READS = 16;
+
+    /** What the network wants to know of a link's progress. Called on the socket's thread. */
+    interface Observer {
+        /** The peer is who it says, if there is TLS to tell. */
+        void admitted();
+
+        void firstFrameCame();
+
+        void refused(String reason);
+    }
+
+    interface CertificateCheck {
+        void requireStillGood(X509Certificate certificate) throws CertificateException;
+    }
+
+    private final Channel channel;
+    private final Executor loop;
+    private final SocketConnection connection;
+    private final CertificateCheck certificateCheck;
+    private final Observer observer;
+    private final LinkFrames decoder;
+    private List<byte[]> frames = new ArrayList<>();
+    private int unreportedBytes;
+    private int unseenReads;
+    private boolean admitted;
+    private boolean spoken;
+    private volatile @Nullable X509Certificate certificate;
+    private @Nullable String failure;
+
+    LinkChannelHandler(
+            Channel channel,
+            Executor loop,
+            SocketConnection connection,
+            CertificateCheck certificateCheck,
+            Observer observer) {
+        this.channel = channel;
+        this.loop = loop;
+        this.connection = connection;
+        this.decoder = connection.decoder();
+        this.certificateCheck = certificateCheck;
+        this.observer = observer;
+    }
+
+    /** Joins the channel's pipeline, around the TLS handler if it has one. */
+    void install() {
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                ByteBuf bytes = (ByteBuf) message;
+                // A read that leaves room in its buffer has taken all that the socket had.
+                boolean drained = bytes.isWritable();
+                unreportedBytes += bytes.readableBytes();
+                connection.rate().onRead(bytes.readableBytes());
+                context.fireChannelRead(bytes);
+                if (drained) {
+                    connection.rate().onDrained(System.nanoTime(), decoder.isInsideFrame());
+                }
+                report();
+            }
+        });
+        channel.pipeline().addLast(new FlushConsolidationHandler(16, true), this);
+        loop.execute(() -> connection.opened(channel));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        Runnable giveUp = () -> {
+            if (!spoken) {
+                fail("the peer said nothing in time");
+            }
+        };
+        var timer = channel.eventLoop().schedule(giveUp, FIRST_FRAME_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> timer.cancel(false));
+        if (channel.pipeline().get(SslHandler.class) == null) {
+            admit(null);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+            throws SSLPeerUnverifiedException, CertificateException {
+        if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+            if (failure == null && channel.isActive() && !connection.isClosed()) {
+                channel.pipeline().addFirst(new LingeringClose());
+            }
+            String reason = describe(handshake.cause());
+            fail(TlsFailures.explain(handshake.cause()) == null ? "the TLS handshake failed: " + reason : reason);
+        } else if (event instanceof SslHandshakeCompletionEvent) {
+            var session = channel.pipeline().get(SslHandler.class).engine().getSession();
+            var theirs = (X509Certificate) session.getPeerCertificates()[0];
+            // Again, because a resumed session skips the handshake's own check.
+            certificateCheck.requireStillGood(theirs);
+            certificate = theirs;
+            admit(Credentials.nameIn(theirs));
+        }
+    }
+
+    /** Ends the link if the peer's certificate is no longer good. The next handshake tells it why. From any thread. */
+    void reviewCertificate() {
+        try {
+            if (certificate instanceof X509Certificate admittedWith) {
+                certificateCheck.requireStillGood(admittedWith);
+            }
+        } catch (CertificateException e) {
+            channel.eventLoop().execute(() -> fail(describe(e)));
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        if (admitted && failure == null) {
+            decoder.decode(bytes, frames::add);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        report();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(describe(cause));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        report();
+        boolean mayLackTls = !spoken && certificate == null;
+        String reason = Objects.requireNonNullElse(
+                failure, mayLackTls ? "closed by the peer without a word: does it use --tls?" : "closed by the peer");
+        loop.execute(() -> connection.lost(reason));
+    }
+
+    private void admit(@Nullable String name) {
+        admitted = true;
+        loop.execute(() -> connection.admitted(channel, name));
+        observer.admitted();
+    }
+
+    private void report() {
+        if (!admitted || (unreportedBytes == 0 && frames.isEmpty())) {
+            return;
+        }
+        if (!spoken && !frames.isEmpty()) {
+            spoken = true;
+            observer.firstFrameCame();
+        }
+        int byteCount = unreportedBytes;
+        List<byte[]> complete = frames;
+        unreportedBytes = 0;
+        frames = new ArrayList<>();
+        // One word back for many reads, so that a quiet link wakes the socket's thread no more than it must.
+        boolean last = ++unseenReads == MAX_UNSEEN_READS / 2;
+        if (unseenReads >= MAX_UNSEEN_READS) {
+            channel.config().setAutoRead(false);
+            connection.rate().onPaused();
+        }
+        loop.execute(() -> {
+            connection.received(byteCount, complete);
+            if (last) {
+                channel.eventLoop().execute(this::loopCaughtUp);
+            }
+        });
+    }
+
+    private void loopCaughtUp() {
+        unseenReads = 0;
+        channel.config().setAutoRead(true);
+    }
+
+    private void fail(String reason) {
+        if (failure == null && !spoken && !connection.isClosed()) {
+            observer.refused(reason);
+        }
+        failure = Objects.requireNonNullElse(failure, reason);
+        channel.close();
+    }
+
+    /** Cut short, since Netty quotes in full what a stranger sent. */
+    static String describe(Throwable failure) {
+        String message = TlsFailures.explain(failure) instanceof String plainer ? plainer : failure.getMessage();
+        String text = Objects.requireNonNullElse(message, failure.getClass().getSimpleName())
+                // Netty starts with the name and the code of the system call, which tell an operator nothing.
+                .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+        return text.substring(0, Math.min(text.length(), 200));
+    }
+}

@@ -1,0 +1,231 @@
+package tideline.server;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.server.TestServer.eventually;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
+import tideline.server.Config.Security;
+import tideline.server.offline.UnplacedWrites;
+import tideline.server.offline.Verification;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+
+/** Real files are spoilt, and nobody does anything about it but start the replica. */
+class RecoveryFromDamageTest {
+    private static final String NOBODY = "127.0.0.1:1";
+    private static final String FIRST_SEGMENT = "log/000000000001.log";
+
+    @TempDir
+    Path dir;
+
+    private final Random random = new Random(1);
+    private int written;
+
+    @Test
+    void oneWrongByteInTheOnlyCopyIsRepaired() throws Exception {
+        String before;
+        try (var train = train(NOBODY)) {
+            write(train, 10, "");
+            before = export(train);
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 1);
+
+        try (var train = train(NOBODY)) {
+            assertEquals(before, export(train));
+        }
+        assertEquals(List.of(), problems());
+    }
+
+    @Test
+    void aGapInTheLogIsFilledFromAPeerAndTheUnsentWritesAfterItSurvive() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String before = sendSomeAndKeepSome(depot, 10, 1L << 30);
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            assertMendsTo(before, depot);
+        }
+    }
+
+    @Test
+    void aLostLineageIsMendedFromAPeer() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String before = sendSomeAndKeepSome(depot, 40, 20_000);
+            spoil(file("log/lineage"), 10);
+            assertMendsTo(before, depot);
+        }
+    }
+
+    @Test
+    void aDamagedMemoCostsOnlyARestoring() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String before = sendSomeAndKeepSome(depot, 2, 1L << 30);
+            spoil(file("log/memo"), 1);
+            assertMendsTo(before, depot);
+        }
+    }
+
+    @Test
+    void aStoreThatAReadFindsDamagedIsRebuiltFromAPeerAndKeepsItsUnsentWrites() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String before = sendSomeAndKeepSome(depot, 40, 20_000);
+            spoil(largestTable(file("store")), 1);
+            assertMendsTo(before, depot);
+        }
+    }
+
+    @Test
+    void aDepotWhoseLogIsDamagedSendsASnapshotInstead() throws Exception {
+        String before;
+        try (var depot = new TestServer(config("depot", Role.DEPOT, 200_000))) {
+            write(depot, 30, "");
+            before = export(depot);
+        }
+        spoil(FileTrees.children(dir.resolve("depot/log")).getFirst(), 50);
+
+        try (var depot = new TestServer(config("depot", Role.DEPOT, 200_000));
+                var train = train(depot.listenAddress())) {
+            assertEquals(
+                    before, train.get("/v1/export?wait_for=current&timeout=60s").text());
+            assertEquals(
+                    1, train.get("/v1/status").json().at("/received/snapshots").asInt());
+        }
+    }
+
+    @Test
+    void writesBehindOneThatNobodyHasAreNeverShownAndNeverThrownAway() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, 11, "");
+        }
+        loseFlushes();
+        spoil(file(FIRST_SEGMENT), 50);
+
+        try (var depot = TestServer.depot(dir, "depot")) {
+            try (var train = train(depot.listenAddress())) {
+                assertEquals(
+                        5 * 40,
+                        train.get("/v1/export?wait_for=current&timeout=60s")
+                                .text()
+                                .lines()
+                                .count());
+            }
+            assertEquals(1, problems().size());
+            var lines = new StringWriter();
+            try (DataFolder folder = DataFolder.open(file(""), "train")) {
+                assertEquals(5 * 40, UnplacedWrites.print(folder, lines));
+            }
+            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+            depot.get("/v1/records/notes/439").expect(200);
+        }
+    }
+
+    /** Returns all that the train holds. */
+    private String sendSomeAndKeepSome(TestServer depot, int sentBatches, long logMaxBytes) throws Exception {
+        try (var train = new TestServer(config("train", Role.TRAIN, logMaxBytes, depot.listenAddress()))) {
+            write(train, sentBatches, "?wait_for=peer&timeout=60s");
+            train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            eventually("the log is in bounds", () -> FileTrees.sizeBytes(file("log")) < logMaxBytes + 10_000);
+        }
+        try (var train = train(NOBODY)) {
+            write(train, 2, "");
+            return export(train);
+        }
+    }
+
+    /** Every export that is finished must be right, unless the train says that it is restoring. */
+    private void assertMendsTo(String expected, TestServer depot) throws Exception {
+        assertFalse(problems().isEmpty());
+        try (var train = train(depot.listenAddress())) {
+            eventually("the train is mended", () -> {
+                try {
+                    var answer = train.get("/v1/export");
+                    boolean vouched = answer.status() == 200
+                            && !answer.header("Tideline-State").equals("restoring");
+                    assertTrue(!vouched || expected.equals(answer.text()));
+                    return vouched;
+                } catch (IOException _) {
+                    return false;
+                }
+            });
+            eventually("the depot has the unsent writes", () -> expected.equals(export(depot)));
+            eventually("nothing is left aside", () -> !Files.exists(file("salvage")));
+        }
+        assertEquals(List.of(), problems());
+    }
+
+    private void write(TestServer replica, int batches, String query) throws Exception {
+        for (int batch = 0; batch < batches; batch++) {
+            String lines = IntStream.range(0, 40)
+                    .mapToObj(
+                            _ -> "{\"op\":\"put\",\"collection\":\"notes\",\"id\":\"%d\",\"body\":{\"n\":\"%x%x%x\"}}\n"
+                                    .formatted(written++, random.nextLong(), random.nextLong(), random.nextLong()))
+                    .collect(joining());
+            replica.call("POST", "/v1/batch" + query, lines).expect(200);
+        }
+    }
+
+    /** As if the replica had been killed before its first flush, so that only the log has its writes. */
+    private void loseFlushes() throws IOException {
+        FileTrees.delete(file("store"));
+    }
+
+    static Path largestTable(Path store) throws IOException {
+        return FileTrees.children(store).stream()
+                .filter(path -> path.toString().endsWith(".sst"))
+                .max(Comparator.comparingLong(path -> path.toFile().length()))
+                .orElseThrow();
+    }
+
+    /** Inverts some bytes in the middle. */
+    static void spoil(Path file, int byteCount) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+            ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+            channel.read(bytes, channel.size() / 2);
+            IntStream.range(0, byteCount).forEach(i -> bytes.array()[i] ^= -1);
+            channel.write(bytes.flip(), channel.size() / 2);
+        }
+    }
+
+    private List<String> problems() throws Exception {
+        try (DataFolder folder = DataFolder.open(file(""), "train")) {
+            return Verification.of(folder, _ -> {}, _ -> {}).problems();
+        }
+    }
+
+    private static String export(TestServer replica) throws Exception {
+        return replica.get("/v1/export").expect(200).text();
+    }
+
+    private TestServer train(String depot) throws StartupException {
+        return TestServer.train(dir, "train", depot);
+    }
+
+    private Config config(String name, Role role, long logMaxBytes, String... peers) {
+        var settings = new ReplicaSettings(name, role, null, List.of(peers), null);
+        var port = TestServer.ANY_PORT;
+        return new Config(
+                settings, dir.resolve(name), port, port, Duration.ofHours(6), logMaxBytes, Security.LOOPBACK_ONLY);
+    }
+
+    private Path file(String name) {
+        return dir.resolve("train").resolve(name);
+    }
+}

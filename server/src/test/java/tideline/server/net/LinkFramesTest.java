@@ -1,0 +1,73 @@
+package tideline.server.net;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+import tideline.base.bytes.MalformedException;
+
+class LinkFramesTest {
+    @Test
+    void framesComeOutAsTheyWentInHoweverTheBytesAreCut() {
+        var random = new Random(1);
+        List<byte[]> sent = new ArrayList<>();
+        ByteBuf stream = Unpooled.buffer();
+        for (int length : new int[] {1, 0, 127, 128, 16_384, 3 << 20, 0}) {
+            byte[] frame = new byte[length];
+            random.nextBytes(frame);
+            sent.add(frame);
+            stream.writeBytes(
+                    LinkFrames.encode(Arrays.copyOf(frame, length / 2), Arrays.copyOfRange(frame, length / 2, length)));
+        }
+        List<byte[]> received = new ArrayList<>();
+        var decoder = new LinkFrames();
+        while (stream.isReadable()) {
+            decoder.decode(stream.readSlice(Math.min(stream.readableBytes(), 1 + random.nextInt(9))), received::add);
+        }
+        assertArrayEquals(sent.toArray(), received.toArray());
+    }
+
+    @Test
+    void aStrangersFirstFrameMustBeSmall() {
+        ByteBuf lengthAlone =
+                LinkFrames.encode(new byte[LinkFrames.MAX_FIRST_BYTES + 1]).slice(0, 2);
+        assertThrows(MalformedException.class, () -> new LinkFrames().decode(lengthAlone, _ -> {}));
+    }
+
+    static Stream<byte[]> seeds() {
+        return Stream.of(
+                new byte[] {1, 7, 2, 8, 9}, new byte[] {0, -1, -1, -1, 31, 1}, new byte[] {-128, -128, -128, -128, 0});
+    }
+
+    /** Set JAZZER_FUZZ=1 to search; otherwise only the seeds are run. */
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "60s")
+    void anyBytesGiveTheSameFramesWholeAsOneByOne(byte[] bytes) {
+        if (bytes != null) {
+            assertEquals(decode(bytes, bytes.length), decode(bytes, 1));
+        }
+    }
+
+    private static List<String> decode(byte[] bytes, int step) {
+        List<String> seen = new ArrayList<>();
+        var decoder = new LinkFrames();
+        try {
+            for (int at = 0; at < bytes.length; at += step) {
+                decoder.decode(Unpooled.wrappedBuffer(bytes, at, step), frame -> seen.add(Arrays.toString(frame)));
+            }
+        } catch (MalformedException e) {
+            seen.add(e.getMessage());
+        }
+        return seen;
+    }
+}

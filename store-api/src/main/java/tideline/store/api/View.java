@@ -1,0 +1,49 @@
+package tideline.store.api;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.record.Key;
+import tideline.record.Merged;
+import tideline.record.merge.StoredRecord;
+
+/** The store at one instant. For one thread at a time; cheap to take, but holds disk space until it is closed. */
+public interface View extends AutoCloseable {
+    /** Exactly the writes that this view shows. */
+    ClockMap applied();
+
+    /** Counts the changes to what is applied, since the store was opened. See {@code StoreListener}. */
+    long step();
+
+    /** Of all those writes, including any that left no value behind. */
+    long highestStamp();
+
+    /**
+     * A record's entries, which tell whether it is large before any work is spent on merging them.
+     * The store's own views let several threads do this at once.
+     */
+    StoredRecord find(Key key);
+
+    /** A large record can be read only until this view is closed. */
+    default @Nullable Merged get(Key key) {
+        return find(key).visible(key);
+    }
+
+    /**
+     * The records of a collection whose ids start with a prefix, in byte order of id.
+     *
+     * @param afterId exclusive; empty to start at the first
+     */
+    RecordCursor scan(String collection, String idPrefix, String afterId);
+
+    /** Every record after a key (exclusive; null to start at the first), in order of collection and id. */
+    RecordCursor all(@Nullable Key after);
+
+    /** As {@link #all}, within one collection unless that is null. */
+    default RecordCursor after(@Nullable String collection, @Nullable Key after) {
+        return collection == null ? all(after) : scan(collection, "", after == null ? "" : after.id());
+    }
+
+    /** Closes its cursors too. */
+    @Override
+    void close();
+}

@@ -1,0 +1,160 @@
+package tideline.store.memtable;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.base.budget.HeapShare;
+import tideline.base.budget.Thresholds;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Write;
+import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
+import tideline.record.origin.LiveValueIndex;
+import tideline.record.origin.RecordEdits;
+import tideline.record.origin.WritePreparer;
+import tideline.store.work.WorkerPool;
+
+/**
+ * Whose values stand in the records that this replica's clients write often. A {@code keep} write must know that, and
+ * the records that are written most cost most to read. But the origin knows what its own writes did, so it need read
+ * such a record again only once somebody else has written to it. For the thread that prepares writes.
+ */
+public final class LiveValueCache {
+    /** A store at one instant. Several threads may read it at once. */
+    public interface Records {
+        StoredRecord find(Key key);
+
+        long highestStamp();
+
+        /** Rises with each change to the store. */
+        long step();
+
+        /** Whether it is certain that only one clock has written to a record since a {@link #step}. */
+        boolean isWrittenOnlyBy(long clock, Key key, long sinceStep);
+    }
+
+    private static final int SEEN_KEYS = 1 << 14;
+
+    /** Fewer are read sooner than another thread can be woken. */
+    private static final int KEYS_TO_A_READER = 100;
+
+    /** Each may take some tens of megabytes for a record of very many fields. */
+    private static final int MOST_READERS = Math.clamp(HeapShare.REPLACED.bytes() / (30 << 20), 1, 8);
+
+    /** Entries of this size take longer to merge again than their standing does to keep. */
+    private static final int COSTLY_BYTES = Thresholds.of(2 << 10, 200);
+
+    private record Found(LiveValueIndex liveValues, boolean isCostly) {}
+
+    /** @param step when it was last right. It has taken in every local write since. */
+    private record Known(LiveValueIndex liveValues, long step, long sizeBytes) {}
+
+    private final Lineage lineage;
+    private final long maxBytes;
+    private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();
+    /** Hashes of recent keys. Most records are written once in a long while, and are not worth keeping. */
+    private final int[] seen = new int[SEEN_KEYS];
+
+    private long sizeBytes;
+    private @Nullable Tag next;
+
+    public LiveValueCache(Lineage lineage, long maxBytes) {
+        this.lineage = lineage;
+        this.maxBytes = maxBytes;
+    }
+
+    /** As {@code Store#prepare}. */
+    public List<Write> prepare(Records view, List<Edit> edits, String writer, Tag first, long wallMillis) {
+        // Otherwise the last writes were never logged, and what is known has taken them in all the same.
+        if (!first.equals(next)) {
+            known.clear();
+            sizeBytes = 0;
+        }
+        next = null;
+        Map<Key, Known> kept = new ConcurrentHashMap<>();
+        List<Write> writes = WritePreparer.prepare(edits, first, view.highestStamp(), wallMillis, records -> {
+            Set<Key> recurring =
+                    records.stream().map(RecordEdits::key).filter(this::recurs).collect(toSet());
+            AtomicLong keptBytes = new AtomicLong();
+            forEach(records, record -> {
+                if (record.isWide()) {
+                    record.takeInParts(view.find(record.key()), lineage, writer);
+                    return;
+                }
+                Found found = find(record, view, writer, first.clock());
+                LiveValueIndex liveValues = found.liveValues();
+                record.takeInto(liveValues);
+                long bytes = liveValues.sizeBytes();
+                boolean isWorthKeeping = found.isCostly() || recurring.contains(record.key());
+                if (isWorthKeeping && liveValues.isComplete() && reserve(keptBytes, bytes)) {
+                    kept.put(record.key(), new Known(liveValues, view.step(), bytes));
+                }
+            });
+        });
+        edits.forEach(edit -> forget(edit.key()));
+        kept.forEach(this::keep);
+        next = new Tag(first.clock(), first.tick() + writes.size());
+        return writes;
+    }
+
+    /** Many are read on several threads, since each may have to wait for the disk. */
+    private static void forEach(List<RecordEdits> records, Consumer<RecordEdits> task) {
+        int readers = Math.clamp(records.size() / KEYS_TO_A_READER, 1, MOST_READERS);
+        Executor threads = readers == 1 ? Runnable::run : ForkJoinPool.commonPool();
+        CompletableFuture<?>[] reads = new CompletableFuture<?>[readers];
+        for (int i = 0; i < readers; i++) {
+            List<RecordEdits> share = records.subList(i * records.size() / readers, (i + 1) * records.size() / readers);
+            reads[i] = CompletableFuture.runAsync(() -> share.forEach(task), threads);
+        }
+        WorkerPool.await(CompletableFuture.allOf(reads));
+    }
+
+    private Found find(RecordEdits record, Records view, String writer, long clock) {
+        Known last = known.get(record.key());
+        if (last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())) {
+            return new Found(last.liveValues(), true);
+        }
+        StoredRecord held = view.find(record.key());
+        boolean isCostly = held instanceof RecordState state && state.bytes().length >= COSTLY_BYTES;
+        return new Found(record.standingIn(held, lineage, writer), isCostly);
+    }
+
+    private boolean recurs(Key key) {
+        int hash = key.hashCode();
+        int slot = (hash * 0x9e3779b9) >>> Integer.numberOfLeadingZeros(SEEN_KEYS - 1);
+        boolean wasSeen = seen[slot] == hash;
+        seen[slot] = hash;
+        return wasSeen;
+    }
+
+    private boolean reserve(AtomicLong keptBytes, long bytes) {
+        return keptBytes.getAndUpdate(sum -> sum + bytes <= maxBytes ? sum + bytes : sum) + bytes <= maxBytes;
+    }
+
+    private void keep(Key key, Known latest) {
+        known.put(key, latest);
+        sizeBytes += latest.sizeBytes();
+        while (sizeBytes > maxBytes) {
+            forget(known.firstEntry().getKey());
+        }
+    }
+
+    private void forget(Key key) {
+        if (known.remove(key) instanceof Known gone) {
+            sizeBytes -= gone.sizeBytes();
+        }
+    }
+}

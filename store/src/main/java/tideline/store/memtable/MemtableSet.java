@@ -1,0 +1,339 @@
+package tideline.store.memtable;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tideline.base.budget.Thresholds;
+import tideline.clock.Lineage;
+import tideline.store.memtable.StoreState.Layer;
+import tideline.store.rocks.DiskView;
+import tideline.store.rocks.RangeCompaction;
+import tideline.store.rocks.RocksDatabase;
+import tideline.store.rocks.RowWriter;
+import tideline.store.rocks.StagedFiles;
+import tideline.store.row.KeyRange;
+import tideline.store.row.SortedRun;
+import tideline.store.row.StoreListener;
+import tideline.store.snapshot.prepared.FlushSpool;
+import tideline.store.work.StoreHost;
+import tideline.store.work.WorkerPool;
+
+/**
+ * Moves rows down: from small runs to larger ones, and from those to the disk. Reading takes no lock and adding only a
+ * brief one, so neither ever waits for the disk.
+ */
+public final class MemtableSet implements AutoCloseable {
+    private static final int FAN_IN = 4;
+
+    /** Larger runs are left as they are, so that a merge holds up its caller for a millisecond or two at most. */
+    private static final long MERGE_BELOW_BYTES = 512 << 10;
+
+    private static final long LEAST_CLASS_BYTES = 512;
+    private static final long LEAST_FILE_BYTES = Thresholds.of(12 << 20, 2_000);
+    private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final RocksDatabase database;
+    private final Lineage lineage;
+    private final WorkerPool workers;
+    private final StoreHost host;
+    private final LongAdder appliedBytes = new LongAdder();
+    private final AtomicLong installs = new AtomicLong();
+    private volatile StoreState contents;
+    private final Lock ingesting;
+    private volatile long backlogUntilNanos;
+    private volatile boolean hasBlobs;
+
+    private volatile boolean closed;
+    private volatile StoreListener listener = StoreListener.NONE;
+    private volatile @Nullable FlushSpool spool;
+
+    public MemtableSet(RocksDatabase database, Lineage lineage, WorkerPool workers, StoreHost host) {
+        this.host = host;
+        this.ingesting = host.newLock();
+        this.backlogUntilNanos = host.nanoTime();
+        this.workers = workers;
+        this.database = database;
+        this.lineage = lineage;
+        DiskView disk = database.diskView();
+        try {
+            contents = StoreState.of(disk);
+            hasBlobs = AppliedMaps.allowsBlobs(disk.label());
+        } catch (RuntimeException e) {
+            disk.release();
+            database.close();
+            throw e;
+        }
+    }
+
+    public StoreState contents() {
+        return contents;
+    }
+
+    /** The contents now, with a share of their disk's edition that the caller must release. */
+    public StoreState retain() {
+        while (!closed) {
+            StoreState now = contents();
+            if (now.disk().rows().tryRetain()) {
+                return now;
+            }
+        }
+        throw new IllegalStateException("the store is closed");
+    }
+
+    /** Shows more runs, and the map that goes with them, at one instant. */
+    public void add(List<SortedRun> runs, UnaryOperator<AppliedMaps> advance) {
+        runs.forEach(run -> appliedBytes.add(run.inputBytes()));
+        update(now -> {
+            StoreState next = now.adding(runs, advance.apply(now.applied()));
+            listener.beforeWrites(stepOf(next), runs);
+            return next;
+        });
+        for (List<Layer> crowd = crowd(); !crowd.isEmpty(); crowd = crowd()) {
+            List<Layer> parts = crowd;
+            Layer merged = Layer.merge(parts);
+            update(now -> now.replacing(parts, merged));
+        }
+    }
+
+    /** Returns once no step is under way that the listener before was told of. */
+    public synchronized void listen(StoreListener next) {
+        listener = next;
+    }
+
+    public StoreListener listener() {
+        return listener;
+    }
+
+    /** Of all the rows that were added since the store was opened. */
+    public long appliedBytes() {
+        return appliedBytes.sum();
+    }
+
+    /** Offers it the rows of every flush from now on. */
+    public void spoolTo(FlushSpool copies) {
+        spool = copies;
+    }
+
+    public void noteBacklog() {
+        backlogUntilNanos = host.nanoTime() + BACKLOG_LINGER_NANOS;
+    }
+
+    public boolean isTakingBacklog() {
+        return backlogUntilNanos - host.nanoTime() > 0;
+    }
+
+    public void finishCompaction() {
+        whileIngesting(database::finishCompaction);
+    }
+
+    public void flush() {
+        whileIngesting(this::flushRuns);
+    }
+
+    /** As {@link #retain}, for just what a flush has left on disk. An install in between would leave that at no one step. */
+    public StoreState flushAndRetainDisk() {
+        AtomicReference<StoreState> flushed = new AtomicReference<>();
+        whileIngesting(() -> {
+            flushRuns();
+            flushed.set(retain().onDisk());
+        });
+        return Objects.requireNonNull(flushed.get());
+    }
+
+    /** Waits for a flush that is under way, and makes another only if that one did not free enough. */
+    public void flushWhileAbove(long heapBytes) {
+        if (contents().heapBytes() > heapBytes) {
+            whileIngesting(() -> {
+                if (contents().heapBytes() > heapBytes) {
+                    flushRuns();
+                }
+            });
+        }
+    }
+
+    public StagedFiles stage() {
+        return database.stage();
+    }
+
+    /** Merges in a snapshot. The runs go first, as they may hold some of what the snapshot left out. */
+    public void install(StagedFiles snapshot, AppliedMaps label) {
+        whileIngesting(() -> {
+            flushRuns();
+            AppliedMaps flushed = contents().disk().flushed().join(label, lineage);
+            // This join may walk years of lineage, so local writes wait only for one of what they have added since.
+            AppliedMaps before = contents().applied();
+            AppliedMaps joined = before.join(label, lineage);
+            ingest(snapshot, flushed, (now, rows) -> {
+                StoreState next = now.afterInstall(
+                        rows, flushed, joined.join(now.applied().since(before), lineage));
+                listener.beforeInstall(stepOf(next));
+                return next;
+            });
+            installs.incrementAndGet();
+            database.noteInstall();
+        });
+    }
+
+    /** Counts the snapshots that have been merged in since the store was opened. */
+    public long installs() {
+        return installs.get();
+    }
+
+    /** Whether the disk has ever had one. */
+    public boolean hasBlobs() {
+        return hasBlobs;
+    }
+
+    /** Ingests rows that mean the same as those that they replace, which no flush changes meanwhile. */
+    public void replaceRows(StagedFiles staging, BiConsumer<DiskView, RowWriter> write) {
+        whileIngesting(() -> {
+            StoreState.Disk disk = contents().disk();
+            staging.write(out -> write.accept(disk.rows(), out));
+            if (!staging.isEmpty()) {
+                ingest(staging, disk.flushed(), StoreState::afterRewrite);
+            }
+        });
+    }
+
+    /** Changes how far tombstones are reclaimed, durably. The runs go first, as the sweeper sees only the disk. */
+    public void relabel(UnaryOperator<ReclaimProgress> change) {
+        whileIngesting(() -> {
+            flushRuns();
+            AppliedMaps flushed = contents().disk().flushed();
+            ReclaimProgress changed = change.apply(flushed.reclaimProgress());
+            try (StagedFiles nothing = database.stage()) {
+                ingest(nothing, flushed.with(changed), (now, rows) -> now.afterRelabel(rows, changed));
+            }
+        });
+    }
+
+    /** Lends the rows on disk as they are now. */
+    public <T> T readDisk(Function<DiskView, T> reader) {
+        DiskView disk = retain().disk().rows();
+        try {
+            return reader.apply(disk);
+        } finally {
+            disk.release();
+        }
+    }
+
+    /** See {@link RocksDatabase#planCompaction}. Flushes go on while it runs. */
+    public RangeCompaction planCompaction(KeyRange range) {
+        return database.planCompaction(range);
+    }
+
+    /** See {@link RocksDatabase#deleteObsoleteFiles}. */
+    public void deleteObsoleteFiles() {
+        database.deleteObsoleteFiles();
+    }
+
+    /** Waits for an ingest that is under way, and drops the runs. */
+    @Override
+    public void close() {
+        ingesting.lock();
+        try {
+            if (!closed) {
+                closed = true;
+                contents().disk().rows().release();
+                database.close();
+            }
+        } finally {
+            ingesting.unlock();
+        }
+    }
+
+    private void flushRuns() {
+        database.prepareForFlush(isTakingBacklog());
+        StoreState start = update(StoreState::startingFlush);
+        if (start.flushing().isEmpty()) {
+            return;
+        }
+
+        try (StagedFiles staging = database.stage()) {
+            List<SortedRun> runs = start.runs();
+            DiskView disk = start.disk().rows();
+            List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()), host.random());
+            Optional<FlushSpool.Flush> copy = Optional.ofNullable(spool).flatMap(FlushSpool::startFlush);
+            workers.forEach(ranges, flushThreads(), range -> {
+                staging.write(out -> new FlushRowWriter(disk, out, host.random()).writeAll(range.of(runs)));
+                copy.ifPresent(spooled -> spooled.add(range.of(runs)));
+            });
+            copy.ifPresent(spooled ->
+                    spooled.commit(start.disk().flushed().map(), start.applied().map()));
+            ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
+        }
+    }
+
+    /** An ingest opens its files one after another, so there are no more than will keep the cores busy. */
+    private int filesFor(long bytes) {
+        return (int) Math.min(1 + bytes / LEAST_FILE_BYTES, 2L * flushThreads());
+    }
+
+    /** Not all of them, or the link would stand still for as long as each flush took. */
+    private int flushThreads() {
+        return Math.ceilDiv(2 * workers.count(), 3);
+    }
+
+    private void ingest(StagedFiles staging, AppliedMaps label, BiFunction<StoreState, DiskView, StoreState> change) {
+        hasBlobs = hasBlobs || staging.hasBlobs();
+        database.ingest(staging, label.toLabel(hasBlobs));
+        DiskView before = contents().disk().rows();
+        DiskView after = database.diskView();
+        update(now -> change.apply(now, after));
+        before.release();
+    }
+
+    /** Some small runs within a factor of four in size, if there are enough to be worth merging. */
+    private List<Layer> crowd() {
+        Map<Integer, List<Layer>> bySize = new HashMap<>();
+        for (Layer layer : contents().fresh()) {
+            long bytes = Math.max(LEAST_CLASS_BYTES, layer.run().sizeBytes());
+            if (bytes < MERGE_BELOW_BYTES) {
+                List<Layer> crowd =
+                        bySize.computeIfAbsent((Long.numberOfLeadingZeros(bytes) - 1) / 2, _ -> new ArrayList<>());
+                crowd.add(layer);
+                if (crowd.size() == FAN_IN) {
+                    return crowd;
+                }
+            }
+        }
+        return List.of();
+    }
+
+    private static StoreListener.Step stepOf(StoreState contents) {
+        return new StoreListener.Step(
+                contents.step(), contents.applied().map(), contents.applied().highestStamp());
+    }
+
+    /** Under a lock: were it retried on a conflict, steady writes could keep a slower change from ever being made. */
+    private synchronized StoreState update(UnaryOperator<StoreState> change) {
+        StoreState changed = change.apply(contents);
+        contents = changed;
+        return changed;
+    }
+
+    private void whileIngesting(Runnable work) {
+        ingesting.lock();
+        try {
+            if (closed) {
+                throw new IllegalStateException("the store is closed");
+            }
+            work.run();
+        } finally {
+            ingesting.unlock();
+        }
+    }
+}

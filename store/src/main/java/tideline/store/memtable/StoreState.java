@@ -1,0 +1,110 @@
+package tideline.store.memtable;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tideline.store.rocks.DiskView;
+import tideline.store.row.SortedRun;
+
+/**
+ * All that the store holds at one instant. Immutable, so taking a view is reading one reference.
+ *
+ * @param flushing runs on their way to disk
+ * @param fresh runs that came after those
+ * @param applied what is in all three
+ * @param step counts the changes to what is applied, since the store was opened
+ */
+public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, AppliedMaps applied, long step) {
+    /** @param step the last that brought anything in it */
+    public record Disk(DiskView rows, AppliedMaps flushed, long step) {}
+
+    /** @param step the last that brought anything in it */
+    record Layer(SortedRun run, long step) {
+        static Layer merge(List<Layer> parts) {
+            return new Layer(
+                    SortedRun.merge(parts.stream().map(Layer::run).toList()),
+                    parts.stream().mapToLong(Layer::step).max().orElseThrow());
+        }
+    }
+
+    static StoreState of(DiskView rows) {
+        AppliedMaps flushed = AppliedMaps.fromLabel(rows.label());
+        return new StoreState(new Disk(rows, flushed, 0), List.of(), List.of(), flushed, 0);
+    }
+
+    List<SortedRun> runs() {
+        return runsAfter(0);
+    }
+
+    List<SortedRun> runsAfter(long knownStep) {
+        List<SortedRun> runs = new ArrayList<>(flushing.size() + fresh.size());
+        for (List<Layer> layers : List.of(flushing, fresh)) {
+            for (Layer layer : layers) {
+                if (layer.step() > knownStep) {
+                    runs.add(layer.run());
+                }
+            }
+        }
+        return runs;
+    }
+
+    public long freshBytes() {
+        return bytesOf(fresh);
+    }
+
+    public long heapBytes() {
+        return bytesOf(fresh) + bytesOf(flushing);
+    }
+
+    StoreState adding(List<SortedRun> runs, AppliedMaps withThem) {
+        List<Layer> layers = new ArrayList<>(fresh);
+        runs.forEach(run -> layers.add(new Layer(run, step + 1)));
+        return new StoreState(disk, flushing, layers, withThem, step + 1);
+    }
+
+    /** No change if a flush, or another merge, has taken any of the parts meanwhile. */
+    StoreState replacing(List<Layer> parts, Layer merged) {
+        List<Layer> layers = new ArrayList<>(fresh);
+        layers.removeAll(parts);
+        if (layers.size() + parts.size() != fresh.size()) {
+            return this;
+        }
+        layers.add(merged);
+        return new StoreState(disk, flushing, layers, applied, step);
+    }
+
+    public StoreState onDisk() {
+        return new StoreState(disk, List.of(), List.of(), disk.flushed(), disk.step());
+    }
+
+    StoreState startingFlush() {
+        return new StoreState(
+                disk, Stream.concat(flushing.stream(), fresh.stream()).toList(), List.of(), applied, step);
+    }
+
+    /** @param start as they were when the flush started */
+    StoreState afterFlush(DiskView rows, StoreState start) {
+        return new StoreState(new Disk(rows, start.applied, start.step), List.of(), fresh, applied, step);
+    }
+
+    StoreState afterInstall(DiskView rows, AppliedMaps nowFlushed, AppliedMaps nowApplied) {
+        return new StoreState(new Disk(rows, nowFlushed, step + 1), flushing, fresh, nowApplied, step + 1);
+    }
+
+    StoreState afterRewrite(DiskView rows) {
+        return new StoreState(new Disk(rows, disk.flushed(), disk.step()), flushing, fresh, applied, step);
+    }
+
+    StoreState afterRelabel(DiskView rows, ReclaimProgress reclaimProgress) {
+        Disk relabelled = new Disk(rows, disk.flushed().with(reclaimProgress), disk.step());
+        return new StoreState(relabelled, flushing, fresh, applied.with(reclaimProgress), step);
+    }
+
+    private static long bytesOf(List<Layer> layers) {
+        long bytes = 0;
+        for (Layer layer : layers) {
+            bytes += layer.run().sizeBytes();
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,124 @@
+package tideline.store.rocks;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import tideline.store.row.KeyRange;
+import tideline.store.row.RowKeys;
+
+/** The database between two ingests, shared by every thread that retains it. Its maker holds the first share. */
+public final class DiskView {
+    /** RocksDB tells a value's size only by copying it, and nearly every row fits one of these. */
+    private static final int BUFFER_BYTES = 288 << 10;
+
+    /** No thread waits while it has one, so there are no more than have ever read at once. */
+    private static final Queue<byte[]> SPARE_BUFFERS = new ConcurrentLinkedQueue<>();
+
+    private final RocksDB db;
+    private final ReadOptions pointReads;
+    private final ReadOptions scans;
+    private final RefCounted refCounted;
+
+    DiskView(RocksDB db, RefCounted database) {
+        this.db = db;
+        Snapshot snapshot = db.getSnapshot();
+        pointReads = new ReadOptions().setSnapshot(snapshot);
+        scans = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+        refCounted = new RefCounted(() -> {
+            pointReads.close();
+            scans.close();
+            db.releaseSnapshot(snapshot);
+            database.release();
+        });
+    }
+
+    /** False if the last share has been released. */
+    public boolean tryRetain() {
+        return refCounted.tryRetain();
+    }
+
+    public void release() {
+        refCounted.release();
+    }
+
+    /** Null in a new database. */
+    public byte @Nullable [] label() {
+        return get(pointReads, RocksDatabase.LABEL_KEY);
+    }
+
+    /** Empty if there is none. */
+    public StoredRow row(byte[] key) {
+        try {
+            ByteBuffer value = MergeOperator.JOINING_ONLY.call(() -> value(key));
+            return value == null ? StoredRow.ABSENT : StoredRow.parse(value);
+        } catch (RocksDBException e) {
+            throw RocksFailures.of(e);
+        }
+    }
+
+    /** Must be closed before the share is released. */
+    public BlobKeys blobKeys() {
+        return new BlobKeys(db, scans);
+    }
+
+    /** Ascending keys with roughly this many bytes of files between each and the next. */
+    public List<byte[]> cuts(long everyBytes) {
+        return KeyPartitioner.every(everyBytes, db);
+    }
+
+    /** Roughly, of the files as they are now. */
+    public long bytesIn(KeyRange range) {
+        return KeyPartitioner.bytesIn(range, db) + KeyPartitioner.bytesIn(BlobRef.chunksOf(range), db);
+    }
+
+    /** Roughly, as {@link #bytesIn}. */
+    public long blobBytes() {
+        return KeyPartitioner.bytesIn(BlobRef.chunksOf(new KeyRange(RowKeys.first(), null)), db);
+    }
+
+    /** Must be closed before the share is released. */
+    public DiskCursor cursor(byte[] from) {
+        return new DiskCursor(this, db.newIterator(scans), from);
+    }
+
+    /** Checks for itself that the edition is still there, since a large record may outlive its view by mistake. */
+    byte @Nullable [] chunk(byte[] key) {
+        refCounted.retain();
+        try {
+            return get(scans, key);
+        } finally {
+            refCounted.release();
+        }
+    }
+
+    private @Nullable ByteBuffer value(byte[] key) throws RocksDBException {
+        byte[] buffer = SPARE_BUFFERS.poll() instanceof byte[] spare ? spare : new byte[BUFFER_BYTES];
+        int size = db.get(pointReads, key, buffer);
+        ByteBuffer copy = size >= 0 && size <= BUFFER_BYTES ? ByteBuffer.wrap(Arrays.copyOf(buffer, size)) : null;
+        SPARE_BUFFERS.add(buffer);
+        if (copy != null || size == RocksDB.NOT_FOUND) {
+            return copy;
+        }
+        if (RowBuffers.fitsHeap(size)) {
+            return ByteBuffer.wrap(db.get(pointReads, key));
+        }
+        ByteBuffer value = RowBuffers.offHeap(size);
+        db.get(pointReads, ByteBuffer.allocateDirect(key.length).put(key).flip(), value);
+        return value;
+    }
+
+    private byte @Nullable [] get(ReadOptions options, byte[] key) {
+        try {
+            return db.get(options, key);
+        } catch (RocksDBException e) {
+            throw RocksFailures.of(e);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package tideline.store.row;
+
+import java.util.function.IntToLongFunction;
+import java.util.zip.CRC32C;
+
+/** A Bloom filter over a run's keys. A key's three bits share one word, so a test costs one cache miss. */
+final class BloomFilter {
+    private static final int KEYS_TO_A_WORD = 4;
+
+    private final long[] words;
+
+    BloomFilter(int size, IntToLongFunction hashOfRow) {
+        words = new long[size / KEYS_TO_A_WORD + 1];
+        for (int row = 0; row < size; row++) {
+            long hash = hashOfRow.applyAsLong(row);
+            words[wordOf(hash)] |= bitsOf(hash);
+        }
+    }
+
+    static long hash(byte[] bytes, int from, int until) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, from, until - from);
+        return checksum.getValue() * 0x9e3779b97f4a7c15L;
+    }
+
+    boolean mayHold(long hash) {
+        return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
+    }
+
+    private int wordOf(long hash) {
+        return (int) (((hash >>> 32) * words.length) >>> 32);
+    }
+
+    private static long bitsOf(long hash) {
+        return (1L << (hash >>> 14)) | (1L << (hash >>> 20)) | (1L << (hash >>> 26));
+    }
+}

@@ -1,0 +1,124 @@
+package tideline.store.row;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteWriter;
+import tideline.record.Key;
+import tideline.record.merge.EntrySource;
+import tideline.record.merge.LargeRecord;
+import tideline.record.merge.RecordState;
+import tideline.record.merge.StoredRecord;
+
+/**
+ * Walks rows in ascending order of key. It starts before the first, and a row is valid until the next step. A row's key
+ * and entries lie side by side in {@link #bytes}, unless it is {@link #large}: then only its key does.
+ */
+public abstract class RowCursor {
+    private byte[] bytes = {};
+    private int keyFrom;
+    private int stateFrom;
+    private int end;
+    private @Nullable LargeRecord large;
+
+    /** Stands on its one row already. */
+    public static RowCursor on(byte[] key, StoredRecord record) {
+        RowCursor cursor = new RowCursor() {
+            @Override
+            public boolean next() {
+                return false;
+            }
+        };
+        switch (record) {
+            case LargeRecord large -> cursor.showLarge(key, large);
+            case RecordState(var state) ->
+                cursor.show(
+                        new ByteWriter(key.length + state.length)
+                                .raw(key)
+                                .raw(state)
+                                .buffer(),
+                        0,
+                        key.length,
+                        key.length + state.length);
+        }
+        return cursor;
+    }
+
+    /** Steps to the next row, if there is one. */
+    public abstract boolean next();
+
+    protected final void show(byte[] bytes, int keyFrom, int stateFrom, int end) {
+        this.bytes = bytes;
+        this.keyFrom = keyFrom;
+        this.stateFrom = stateFrom;
+        this.end = end;
+        this.large = null;
+    }
+
+    protected final void showLarge(byte[] key, LargeRecord record) {
+        show(key, 0, key.length, key.length);
+        large = record;
+    }
+
+    protected final void showRowOf(RowCursor other) {
+        show(other.bytes, other.keyFrom, other.stateFrom, other.end);
+        large = other.large;
+    }
+
+    /** The row's entries, if they are too many for an array. */
+    public final @Nullable LargeRecord large() {
+        return large;
+    }
+
+    public final byte[] bytes() {
+        return bytes;
+    }
+
+    public final int keyFrom() {
+        return keyFrom;
+    }
+
+    public final int keySize() {
+        return stateFrom - keyFrom;
+    }
+
+    public final int stateFrom() {
+        return stateFrom;
+    }
+
+    public final int stateSize() {
+        if (large != null) {
+            throw new IllegalStateException("a large row's entries are in no array");
+        }
+        return end - stateFrom;
+    }
+
+    public final int rowSize() {
+        return keySize() + stateSize();
+    }
+
+    public final Key key() {
+        return RowKeys.parse(bytes, keyFrom, stateFrom);
+    }
+
+    public final byte[] keyBytes() {
+        return Arrays.copyOfRange(bytes, keyFrom, stateFrom);
+    }
+
+    public final StoredRecord state() {
+        return large != null ? large : new RecordState(Arrays.copyOfRange(bytes, stateFrom, end));
+    }
+
+    public final boolean keyStartsWith(byte[] prefix) {
+        return keySize() >= prefix.length
+                && Arrays.equals(bytes, keyFrom, keyFrom + prefix.length, prefix, 0, prefix.length);
+    }
+
+    /** The entries in {@link #bytes}, in a form that outlasts the next step. */
+    EntrySource lastingState() {
+        return EntrySource.of(Arrays.copyOfRange(bytes, stateFrom, end), 0, stateSize());
+    }
+
+    public final int compareKeyTo(RowCursor other) {
+        return Arrays.compareUnsigned(bytes, keyFrom, stateFrom, other.bytes, other.keyFrom, other.stateFrom);
+    }
+}

@@ -1,0 +1,120 @@
+package tideline.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.store.TestReplica.put;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.record.Merged;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.Store;
+import tideline.store.api.StoreDamagedException;
+import tideline.store.api.View;
+
+class StoreDamageTest {
+    @TempDir
+    Path folder;
+
+    private Lineage lineage;
+    private List<Merged> records;
+    private ClockMap applied;
+
+    @BeforeEach
+    void fillAStore() {
+        try (TestReplica replica = new TestReplica("ann", folder, TestReplica.ORDINARY)) {
+            replica.write(
+                    IntStream.range(0, 2_000)
+                            .mapToObj(i -> put("r" + i, "n", "" + i))
+                            .toList(),
+                    1);
+            replica.store.flush();
+            lineage = replica.lineage;
+            records = TestReplica.export(replica.store);
+            applied = replica.store.applied();
+        }
+    }
+
+    @Test
+    void aFlippedBitInATableIsReportedOrHarmlessButNeverAWrongAnswer() throws IOException {
+        long seed = new Random().nextLong();
+        Random random = new Random(seed);
+        int reported = 0;
+        for (int trial = 0; trial < 40; trial++) {
+            Path table = files(".sst").get(trial % 2);
+            int bit = random.nextInt(Byte.SIZE * (int) Files.size(table));
+            flip(table, bit);
+            try (Store store = RocksStore.open(folder, lineage);
+                    View view = store.view()) {
+                assertEquals(applied, store.applied(), "seed " + seed);
+                if (trial % 4 < 2) {
+                    assertEquals(records, TestReplica.export(store), "seed " + seed);
+                }
+                records.forEach(record -> assertEquals(record, view.get(record.key()), "seed " + seed));
+            } catch (StoreDamagedException e) {
+                reported++;
+            }
+            flip(table, bit);
+        }
+        assertTrue(reported >= 10, "seed " + seed);
+    }
+
+    @Test
+    void aSnapshotOfADamagedStoreNeverEnds() throws IOException {
+        Path table = files(".sst").getFirst();
+        flip(table, Byte.SIZE * (int) Files.size(table) / 2);
+        try (Store store = RocksStore.open(folder, lineage);
+                SnapshotReader reader = store.readSnapshot(ClockMap.EMPTY)) {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThrows(StoreDamagedException.class, () -> {
+                    while (reader.nextChunk() != null) {}
+                });
+            }
+        }
+    }
+
+    @Test
+    void aMissingTableIsDamage() throws IOException {
+        Files.delete(files(".sst").getFirst());
+        assertThrows(StoreDamagedException.class, () -> RocksStore.open(folder, lineage));
+    }
+
+    @Test
+    void aFlippedBitInTheManifestIsDamage() throws IOException {
+        flip(files("MANIFEST").getFirst(), Byte.SIZE * 20);
+        assertThrows(StoreDamagedException.class, () -> RocksStore.open(folder, lineage));
+    }
+
+    @Test
+    void aFlippedBitInTheManifestsNameIsDamage() throws IOException {
+        flip(folder.resolve("CURRENT"), Byte.SIZE * 10);
+        assertThrows(StoreDamagedException.class, () -> RocksStore.open(folder, lineage));
+    }
+
+    /** Largest first. */
+    private List<Path> files(String namePart) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().contains(namePart))
+                    .sorted(Comparator.comparingLong(file -> -file.toFile().length()))
+                    .toList();
+        }
+    }
+
+    private static void flip(Path file, int bit) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+        Files.write(file, bytes);
+    }
+}

@@ -1,0 +1,90 @@
+package tideline.store.memtable;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.store.TestReplica.key;
+import static tideline.store.TestReplica.put;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.store.TestReplica;
+
+/** A delete removes what its replica holds and no more, so it shows whether the origin's memory of a record is right. */
+class LiveValueCacheTest {
+    private static final List<Edit> DELETE = List.of(new Edit(Op.DELETE, Merge.KEEP, key("hot"), List.of(), List.of()));
+
+    private TestReplica ann;
+    private TestReplica bob;
+
+    @BeforeEach
+    void writeOneRecordOften(@TempDir Path folder) {
+        ann = new TestReplica("ann", folder.resolve("ann"), TestReplica.SMALL_PAGES);
+        bob = new TestReplica("bob", folder.resolve("bob"), TestReplica.SMALL_PAGES);
+        for (int i = 0; i < 3; i++) {
+            ann.write(List.of(put("hot", "status", "1")), 1);
+        }
+    }
+
+    @AfterEach
+    void close() {
+        ann.close();
+        bob.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherWritersValueIsSeenWhetherOrNotItHasBeenFlushed(boolean flushed) {
+        ann.receive(bob.write(List.of(put("hot", "note", "2")), 2), bob.lineage);
+        if (flushed) {
+            ann.store.flush();
+        }
+        ann.write(DELETE, 3);
+        assertEquals(List.of(), TestReplica.export(ann.store));
+    }
+
+    @Test
+    void aPutThatMustSpareAConflictAndListMoreThanABlockHoldsIsWrittenSeveralTimes() {
+        for (int i = 0; i < 36; i++) {
+            ann.write(List.of(patch(Field.of(i + "n".repeat(1_000_000), "1"))), 1);
+        }
+        bob.write(List.of(put("hot", "status", "2")), 1_000);
+        bob.receive(ann.log, ann.lineage);
+        Edit put = new Edit(
+                Op.PUT, Merge.KEEP, key("hot"), List.of(Field.of("status", "3"), Field.of("x", "4")), List.of());
+        List<Write> writes = bob.write(List.of(put, patch(Field.tombstone("x"))), 1_000);
+        ann.receive(ann.missingFrom(bob), bob.lineage);
+
+        Merged record = TestReplica.export(ann.store).getFirst();
+        assertTrue(writes.size() > 2);
+        assertTrue(record.body().equals(List.of(Field.of("status", "3"))));
+        assertEquals(
+                List.of(Field.of("status", "1")),
+                record.conflicts().stream().map(Merged.Conflict::field).toList());
+        assertEquals(List.of(record), TestReplica.export(bob.store));
+    }
+
+    private static Edit patch(Field field) {
+        return new Edit(Op.PATCH, Merge.KEEP, key("hot"), List.of(field), List.of());
+    }
+
+    @Test
+    void aWriteThatWasNeverLoggedIsForgotten() {
+        Tag last = ann.log.getLast().tag();
+        ann.store.prepare(DELETE, ann.name, new Tag(last.clock(), last.tick() + 1), 2);
+        ann.write(DELETE, 3);
+        assertEquals(List.of(), TestReplica.export(ann.store));
+    }
+}

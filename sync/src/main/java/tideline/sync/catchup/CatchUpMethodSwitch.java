@@ -1,0 +1,80 @@
+package tideline.sync.catchup;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.sync.delta.DeltaReceiver;
+import tideline.sync.host.Environment;
+import tideline.sync.model.CatchUpMode;
+import tideline.sync.model.Role;
+import tideline.sync.snapshot.SnapshotInstallation;
+import tideline.sync.snapshot.staging.StagedTransfer;
+import tideline.sync.wire.Message.Estimate;
+import tideline.sync.wire.Message.EstimateWanted;
+import tideline.sync.wire.Message.Resume;
+import tideline.sync.wire.Peer;
+
+/** One link's side of the {@link CatchUpMethodPolicy}: whether this peer will do, and what it is asked. */
+final class CatchUpMethodSwitch {
+    private final Environment env;
+    private final SnapshotInstallation installation;
+    private final StagedTransfer staged;
+    private final CatchUpMethodPolicy policy;
+    private final Peer peer;
+    private final Supplier<CausalContext> heldByPeer;
+
+    CatchUpMethodSwitch(
+            Environment env, SnapshotInstallation installation, Peer peer, Supplier<CausalContext> heldByPeer) {
+        this.env = env;
+        this.installation = installation;
+        this.staged = installation.staged();
+        this.policy = installation.compaction();
+        this.peer = peer;
+        this.heldByPeer = heldByPeer;
+    }
+
+    /** What must go before the next request, if there is a transfer to begin or to go on with. */
+    @Nullable
+    Resume resumeFor(long stream) {
+        boolean compacted = isPossible() && (policy.isWanted() || !staged.isEmpty());
+        boolean resumes = peer.canTake(Resume.class) && !staged.isEmpty() && !staged.isComplete();
+        return compacted || resumes ? new Resume(stream, staged.progress(), compacted) : null;
+    }
+
+    /** Asks for an estimate if this backlog is too slow. */
+    void watch(long stream, DeltaReceiver delta) {
+        if (isPossible()) {
+            policy.observe(peer.linkBytesPerSecond(), delta);
+            if (policy.shouldAsk(delta.missingWrites())) {
+                ask(stream, delta.missingWrites());
+            }
+        }
+    }
+
+    /** Returns whether it has asked for an estimate, which the delta should wait for. */
+    boolean askFirst(long stream, long missingWrites) {
+        boolean asks = isPossible() && policy.shouldAskFirst(missingWrites);
+        if (asks) {
+            ask(stream, missingWrites);
+        }
+        return asks;
+    }
+
+    /** A peer that is below this replica's cutoff may not take its upload, and the install would wait for that. */
+    boolean shouldSwitch(Estimate answer) {
+        return isPossible() && !env.isBelowCutoff(heldByPeer.get()) && policy.shouldSwitch(peer.name(), answer);
+    }
+
+    private void ask(long stream, long missingWrites) {
+        peer.send(new EstimateWanted(stream, env.newest(), policy.costOf(missingWrites)));
+    }
+
+    /** One that is complete already is waiting for this replica's upload, and a delta makes use of the time. */
+    private boolean isPossible() {
+        return env.settings().catchUp() == CatchUpMode.AUTO
+                && peer.role() == Role.DEPOT
+                && peer.canTake(EstimateWanted.class)
+                && !staged.isComplete()
+                && installation.hasRoom();
+    }
+}

@@ -1,0 +1,363 @@
+package tideline.sync.catchup;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.TickRanges;
+import tideline.clock.Verdict;
+import tideline.sync.delta.DeltaReceiver;
+import tideline.sync.host.Environment;
+import tideline.sync.model.CatchUpMethod;
+import tideline.sync.model.DiscardReason;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Role;
+import tideline.sync.model.TransferPlan;
+import tideline.sync.snapshot.SnapshotInstallation;
+import tideline.sync.snapshot.SnapshotReceiver;
+import tideline.sync.snapshot.TailReceiver;
+import tideline.sync.snapshot.staging.StagedTransfer;
+import tideline.sync.stream.StreamReceiver;
+import tideline.sync.wire.Message.Ancestry;
+import tideline.sync.wire.Message.AncestryWanted;
+import tideline.sync.wire.Message.Cancel;
+import tideline.sync.wire.Message.Chunk;
+import tideline.sync.wire.Message.End;
+import tideline.sync.wire.Message.Estimate;
+import tideline.sync.wire.Message.KeyReached;
+import tideline.sync.wire.Message.Offer;
+import tideline.sync.wire.Message.PlanChosen;
+import tideline.sync.wire.Message.Queued;
+import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.Resume;
+import tideline.sync.wire.Message.SnapshotSent;
+import tideline.sync.wire.Message.ToRequester;
+import tideline.sync.wire.Message.VerdictReply;
+import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.Peer;
+
+/**
+ * The requester's side of one link: asks for a verdict, and decides whether to take what it offers. Whatever goes wrong
+ * with a stream, the cure is the same: keep what has been logged, and ask again.
+ */
+public final class Inbound {
+    private static final long MIN_ASK_INTERVAL_MILLIS = 100;
+    private static final long SNAPSHOT_RETRY_MILLIS = 1_000;
+    private static final int CLOCKS_IN_A_MESSAGE = 10_000;
+
+    /** What a stream needs from the rest of its link. */
+    public interface Link {
+        /** As of the peer's last heartbeat. */
+        long announcedEnd();
+
+        CausalContext heldByPeer();
+
+        /** The peer has sent these writes. */
+        void sent(TickRanges ranges);
+
+        /** The peer's log before {@code through} is durable here, before {@code logEnd}. */
+        void logged(long through, long logEnd);
+
+        void counted(long freshWrites, long duplicates);
+
+        /** False while there is hope of a delta from another peer. This one has offered none since that time. */
+        boolean settlesForSnapshot(long offeredMillis);
+    }
+
+    private sealed interface Phase {}
+
+    /** @param needsTurn whether the last verdict was turned down for want of the turn */
+    private record Idle(boolean needsTurn) implements Phase {}
+
+    private record Asked(
+            SentRequest request,
+            boolean answeredInquiry,
+            @Nullable TransferPlan plan) implements Phase {}
+
+    /** Holds back from a delta until it has heard what compacting would cost. */
+    private record Estimating(VerdictReply reply) implements Phase {}
+
+    private record Receiving(StreamReceiver receiver) implements Phase {}
+
+    private final Sink sink;
+    private final Environment env;
+    private final SnapshotInstallation installation;
+    private final StagedTransfer staged;
+    private final CatchUpMethodSwitch compaction;
+    private final Peer peer;
+    private final Link link;
+    private Phase phase = new Idle(false);
+    private long stream;
+    private long nextAskMillis;
+    private @Nullable VerdictReply reply;
+    private @Nullable CatchUpMethod method;
+    private @Nullable Queued queued;
+    private long belowCutoffSinceMillis;
+
+    public Inbound(Sink sink, Peer peer, Link link) {
+        this.sink = sink;
+        this.env = sink.env();
+        this.installation = sink.installation();
+        this.staged = installation.staged();
+        this.compaction = new CatchUpMethodSwitch(env, installation, peer, link::heldByPeer);
+        this.peer = peer;
+        this.link = link;
+        this.nextAskMillis = env.nowMillis();
+    }
+
+    /** Starts or stops the stream, as the link is wanted or not. */
+    public void pump(boolean wanted) {
+        if (phase instanceof Receiving(var receiver)) {
+            review(receiver);
+        }
+        if (!wanted) {
+            cancel();
+        } else if (phase instanceof Idle(boolean needsTurn) && mayAsk(needsTurn)) {
+            ask();
+        }
+    }
+
+    public void on(ToRequester message) {
+        if (message.stream() != stream || phase instanceof Idle) {
+            return;
+        }
+        switch (message) {
+            case AncestryWanted wanted -> answer(wanted);
+            case VerdictReply given -> consider(given);
+            case PlanChosen chosen -> on(chosen);
+            case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
+            case Writes writes -> intake(DeltaReceiver.class).on(writes);
+            case Estimate estimate -> considerCompacting(estimate);
+            case Queued news -> queued = news.place() == 0 ? null : news;
+            case KeyReached reached -> intake(SnapshotReceiver.class).on(reached);
+            case Offer offer -> intake(SnapshotReceiver.class).on(offer);
+            case Chunk chunk -> intake(SnapshotReceiver.class).on(chunk);
+            case SnapshotSent _ -> intake(SnapshotReceiver.class).onLastChunk();
+            case End _ -> close();
+        }
+    }
+
+    /** Ends the stream without a word to the peer, which leaves its lease standing. */
+    public void close() {
+        if (phase instanceof Receiving(var receiver)) {
+            receiver.close();
+        }
+        phase = new Idle(false);
+        queued = null;
+        sink.permit().release(this);
+        wakeAt(nextAskMillis);
+    }
+
+    /** For how long this replica has been unable to log what the peer has sent. */
+    public long stalledMillis() {
+        return phase instanceof Receiving(DeltaReceiver delta) ? delta.stalledMillis() : 0;
+    }
+
+    public boolean isTakingDelta() {
+        return phase instanceof Receiving(DeltaReceiver _);
+    }
+
+    public boolean holdsTurn() {
+        return sink.permit().isHeldBy(this);
+    }
+
+    /** What the source last said of its queue, if this stream is waiting in it. */
+    public @Nullable Queued queued() {
+        return queued;
+    }
+
+    public @Nullable Verdict verdict() {
+        return reply == null ? null : reply.verdict();
+    }
+
+    public @Nullable CatchUpMethod method() {
+        return method;
+    }
+
+    public @Nullable String methodReason() {
+        return switch (method) {
+            case null -> null;
+            case DELTA -> "the peer's log covers the gap";
+            case COMPACTED -> installation.compaction().reason();
+            case SNAPSHOT -> "the gap starts before the peer's log does";
+        };
+    }
+
+    public long missingWrites() {
+        return switch (phase) {
+            case Receiving(var receiver) -> receiver.missingWrites();
+            case Estimating(var given) -> given.verdict().missingWrites();
+            case Idle _, Asked _ -> 0;
+        };
+    }
+
+    public @Nullable Long etaSeconds() {
+        return phase instanceof Receiving(var receiver) ? receiver.etaSeconds() : null;
+    }
+
+    Role peerRole() {
+        return peer.role();
+    }
+
+    void cancel() {
+        if (!(phase instanceof Idle)) {
+            close();
+            peer.send(new Cancel(stream));
+        }
+    }
+
+    private void review(StreamReceiver receiver) {
+        if (receiver.isOver() && staged.failure() == DiscardReason.MALFORMED) {
+            peer.drop("bad snapshot");
+        } else if (receiver.isOver() || (holdsTurn() && installation.isUnderWay())) {
+            close();
+        } else if (receiver instanceof DeltaReceiver delta) {
+            reviewTurn(delta);
+            if (holdsTurn()) {
+                compaction.watch(stream, delta);
+            }
+        }
+    }
+
+    /** A depot's live stream that has fallen far behind is a backlog again, and no other should fetch it too. */
+    private void reviewTurn(DeltaReceiver delta) {
+        if (peer.role() == Role.DEPOT && delta.isFarBehind()) {
+            if (!sink.permit().isTaken()) {
+                sink.permit().take(this, sink.permit().round());
+            }
+        } else if (holdsTurn() && !delta.hasBacklog()) {
+            sink.permit().release(this);
+            installation.compaction().onCaughtUp();
+            env.changed();
+        }
+    }
+
+    private boolean mayAsk(boolean needsTurn) {
+        // Blocks of an ended stream may still be reaching the log, and a map without them would fetch them twice.
+        boolean mapIsSettled = !installation.isUnderWay()
+                && staged.isSettled()
+                && !sink.committer().isLoggingOrphans();
+        return mapIsSettled
+                && env.nowMillis() >= nextAskMillis
+                && (!needsTurn || sink.permit().isOpenTo(this));
+    }
+
+    private void ask() {
+        stream++;
+        nextAskMillis = env.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
+        Resume resume = peer.isNeighbour() ? null : compaction.resumeFor(stream);
+        phase = new Asked(new SentRequest(sink.permit(), staged, resume), false, null);
+        if (resume != null) {
+            peer.send(resume);
+        }
+        ClockMap newest = env.newest();
+        ClockMap theirs = newest.writtenBy(peer.name(), env.lineage());
+        peer.send(new Request(stream, newest, theirs, staged.snapshotId(), staged.snapshotChunks()));
+    }
+
+    private void considerCompacting(Estimate estimate) {
+        boolean isInDelta = phase instanceof Estimating || phase instanceof Receiving(DeltaReceiver _);
+        MalformedException.unless(isInDelta, "an estimate that nobody asked for");
+        if (compaction.shouldSwitch(estimate)) {
+            close();
+        } else if (phase instanceof Estimating(var given)) {
+            phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
+        }
+    }
+
+    private void on(PlanChosen chosen) {
+        if (!(phase instanceof Asked asked) || !asked.request().allows(chosen.plan())) {
+            throw new MalformedException("a plan that nobody asked for");
+        }
+        phase = new Asked(asked.request(), true, chosen.plan());
+    }
+
+    private void answer(AncestryWanted wanted) {
+        if (!(phase instanceof Asked asked) || asked.answeredInquiry()) {
+            throw new MalformedException("an inquiry out of turn");
+        }
+        phase = new Asked(asked.request(), true, null);
+        List<Clock> clocks = link.heldByPeer().clocksMissing(ClockMap.of(wanted.heads()));
+        int from = 0;
+        do {
+            int to = Math.min(clocks.size(), from + CLOCKS_IN_A_MESSAGE);
+            peer.send(new Ancestry(stream, clocks.subList(from, to), to == clocks.size()));
+            from = to;
+        } while (from < clocks.size());
+    }
+
+    private void consider(VerdictReply given) {
+        if (!(phase instanceof Asked asked)) {
+            throw new MalformedException("a second verdict");
+        }
+        boolean belowCutoff = isBelowCutoff(given);
+        belowCutoffSinceMillis = isBelowCutoff(reply) ? belowCutoffSinceMillis : env.nowMillis();
+        reply = given;
+        env.report(new ReplicaEvent.VerdictReceived(peer.name(), given.verdict()));
+        TransferPlan plan =
+                Objects.requireNonNullElse(asked.plan(), belowCutoff ? TransferPlan.SNAPSHOT : TransferPlan.DELTA);
+        boolean stages = plan != TransferPlan.DELTA;
+        long obtainableElsewhere = peer.role() == Role.DEPOT ? given.verdict().missingWrites() : given.relayedWrites();
+        if (stages && !mayStage(belowCutoff)) {
+            nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
+            cancel();
+        } else if (belowCutoff && staged.isComplete()) {
+            installation.stopWaitingForUpload();
+            close();
+        } else if ((stages || obtainableElsewhere > 0)
+                && !sink.permit().take(this, asked.request().turnRound())) {
+            // No cancel is sent, so the peer's lease keeps the delta possible until the turn comes.
+            phase = new Idle(true);
+            wakeAt(nextAskMillis);
+        } else if (stages && !asked.request().stillDescribes(staged)) {
+            close();
+        } else {
+            method = !stages ? CatchUpMethod.DELTA : belowCutoff ? CatchUpMethod.SNAPSHOT : CatchUpMethod.COMPACTED;
+            follow(plan, given, asked.plan() != null);
+        }
+    }
+
+    private boolean mayStage(boolean belowCutoff) {
+        return !peer.isNeighbour()
+                && !installation.isUnderWay()
+                && installation.hasRoom()
+                && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));
+    }
+
+    /** @param continues whether the source has taken account of what is staged */
+    private void follow(TransferPlan plan, VerdictReply given, boolean continues) {
+        if (continues && plan != TransferPlan.DELTA && !staged.isEmpty()) {
+            env.report(new ReplicaEvent.TransferResumed(peer.name(), plan));
+        }
+        switch (plan) {
+            case DELTA ->
+                phase = compaction.askFirst(stream, given.verdict().missingWrites())
+                        ? new Estimating(given)
+                        : new Receiving(new DeltaReceiver(sink, peer, link, given));
+            case SNAPSHOT -> phase = new Receiving(new SnapshotReceiver(env, installation, peer, given, continues));
+            case TAIL -> phase = new Receiving(new TailReceiver(staged, peer, given));
+            case DIVERGED -> {
+                staged.dropLastSnapshot();
+                close();
+            }
+        }
+    }
+
+    private static boolean isBelowCutoff(@Nullable VerdictReply given) {
+        return given != null && given.verdict().kind() == Verdict.Kind.BELOW_CUTOFF;
+    }
+
+    private <T extends StreamReceiver> T intake(Class<T> kind) {
+        if (phase instanceof Receiving(var receiver) && kind.isInstance(receiver)) {
+            return kind.cast(receiver);
+        }
+        throw new MalformedException("a message that does not fit the verdict");
+    }
+
+    private void wakeAt(long millis) {
+        env.loop().schedule(Math.max(0, millis - env.nowMillis()), env::changed);
+    }
+}

@@ -1,0 +1,121 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.record.block.Block;
+import tideline.sync.host.Environment;
+import tideline.sync.wire.Peer;
+
+/**
+ * Which of this replica's own writes some peer holds durably. The rest cannot be replaced, and stay in the log. A
+ * neighbour may be as far from a depot as this train is, so its copy satisfies a waiting client and nothing else.
+ */
+public final class Confirmations {
+    private final Environment env;
+    private ClockMap written;
+    private long salvagings;
+    private ClockMap confirmed;
+    private ClockMap onNeighbours = ClockMap.EMPTY;
+    private ClockMap heldByDepots = ClockMap.EMPTY;
+
+    public Confirmations(Environment env, ClockMap confirmed) {
+        this.env = env;
+        this.written = ownPartOf(env.newest());
+        this.confirmed = confirmed.meet(env.causalContext(written));
+    }
+
+    /** This replica's own writes, apart from any that peers have given back to it since it started. */
+    public ClockMap written() {
+        return written;
+    }
+
+    public ClockMap confirmed() {
+        return confirmed;
+    }
+
+    public long unsentWrites() {
+        return written.equals(confirmed) ? 0 : env.causalContext(confirmed).countMissing(written);
+    }
+
+    /** Whether any peer has it, be that only a neighbour. */
+    public boolean isOnPeer(Tag tag) {
+        return covers(confirmed, tag) || covers(onNeighbours, tag);
+    }
+
+    /** The peer holds these writes of this replica's. */
+    public void confirm(Peer peer, ClockMap own) {
+        if (!peer.isNeighbour()) {
+            confirm(own);
+        } else if (!own.isEmpty()) {
+            onNeighbours = onNeighbours.join(own, env.lineage());
+            env.changed();
+        }
+    }
+
+    /** A peer that is no neighbour holds these writes of this replica's. */
+    public void confirm(ClockMap own) {
+        if (!own.isEmpty()) {
+            confirmed = confirmed.join(own, env.lineage());
+            env.changed();
+        }
+    }
+
+    /** The peer holds all this. */
+    public void confirm(Peer peer, CausalContext held) {
+        confirm(peer, written.meet(held));
+    }
+
+    /** The writes here, whoever made them, that some other depot has been known to hold since the start. */
+    public ClockMap heldByDepots() {
+        return heldByDepots;
+    }
+
+    public void noteHeldByDepot(CausalContext held) {
+        heldByDepots = heldByDepots.join(env.newest().meet(held), env.lineage());
+    }
+
+    /**
+     * Whether nobody relies on this replica's log for any of these writes. A train's own depend on its neighbours', so
+     * a depot that lacked those could take its own only as a snapshot.
+     */
+    public boolean isSafe(ClockMap writes) {
+        return env.settings().hasNeighbours()
+                ? env.causalContext(heldByDepots).covers(writes)
+                : env.causalContext(confirmed).covers(ownPartOf(writes));
+    }
+
+    /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
+    public ClockMap ownPartOf(List<Block> blocks) {
+        List<Tag> own = new ArrayList<>();
+        blocks.forEach(block ->
+                own.addAll(env.lineage().writtenBy(env.name(), block.ranges().lastTags())));
+        return ClockMap.of(own);
+    }
+
+    public ClockMap ownPartOf(ClockMap map) {
+        return map.writtenBy(env.name(), env.lineage());
+    }
+
+    /** Counts the times that writes have come back from a damaged log. A peer may have had those all along. */
+    public long salvagings() {
+        return salvagings;
+    }
+
+    void tookBack(List<Block> salvaged) {
+        ownPartOf(salvaged).heads().forEach(this::wrote);
+        salvagings++;
+    }
+
+    void wrote(Tag last) {
+        ClockMap latest = ClockMap.of(List.of(last));
+        boolean isOnlyHead = written.size() == 1 && written.clock(0) == last.clock();
+        written = isOnlyHead ? latest : written.join(latest, env.lineage());
+    }
+
+    private boolean covers(ClockMap map, Tag tag) {
+        return map.headTick(tag.clock()) >= tag.tick() || env.causalContext(map).covers(tag);
+    }
+}

@@ -1,0 +1,276 @@
+package tideline.sync.commit;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.ClockMap;
+import tideline.record.Edit;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.WriteOutcome;
+
+/**
+ * Group commit. Whatever arrives during one fsync shares the next: all waiting client writes, and only a slice of any
+ * backlog, so that clients never queue behind a catch-up.
+ */
+public final class GroupCommitter {
+    private static final int MAX_EDITS = 10_000;
+    private static final long MAX_LOCAL_BYTES = 8 << 20;
+    private static final long MAX_REMOTE_BYTES = 1 << 20;
+    private static final long RETRY_MILLIS = 500;
+
+    /** A depot's trains send hundreds of tiny blocks a second. One stream alone sends less often, and never waits. */
+    private static final long GATHER_MILLIS = 25;
+
+    private record Request(List<Edit> edits, Consumer<WriteOutcome> done) {}
+
+    private sealed interface Attempt {}
+
+    private record Committed(LogWriter.Commit commit) implements Attempt {}
+
+    private record NoRoom(long roomBytes) implements Attempt {}
+
+    private record Faulted(RuntimeException cause) implements Attempt {}
+
+    private final Environment env;
+    private final LogWriter logWriter;
+    private final Applier applier;
+    private final Confirmations confirmations;
+    private final Deque<Request> requests = new ArrayDeque<>();
+    private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
+    private List<RemoteBatch> logging = List.of();
+
+    /** How many of the first requests were in a group that failed, and are now tried one at a time. */
+    private int suspects;
+
+    private boolean committing;
+    private boolean tookBacklog;
+    private boolean deliveriesHeld;
+    private boolean diskFull;
+    private boolean measuringRoom;
+    private boolean wakeIsScheduled;
+    private long gatherUntilMillis;
+    private long roomWhenFullBytes;
+    private long retryDeliveriesMillis;
+
+    public GroupCommitter(Environment env, Applier applier, Confirmations confirmations) {
+        this.env = env;
+        this.logWriter = new LogWriter(env);
+        this.applier = applier;
+        this.gatherUntilMillis = env.nowMillis();
+        this.confirmations = confirmations;
+    }
+
+    public void write(List<Edit> edits, Consumer<WriteOutcome> done) {
+        requests.add(new Request(edits, done));
+        commitNext();
+    }
+
+    public void deliver(RemoteBatch batch) {
+        deliveries.add(batch);
+        commitNext();
+    }
+
+    /** Forgets what closed streams delivered, unless it is already being logged. */
+    public void dropOrphans() {
+        deliveries.removeIf(batch -> batch.origin().isClosed());
+    }
+
+    /** Whether blocks of a closed stream are still on their way into the log. */
+    public boolean isLoggingOrphans() {
+        return logging.stream().anyMatch(batch -> batch.origin().isClosed());
+    }
+
+    public boolean isLoggingDeliveries() {
+        return !logging.isEmpty();
+    }
+
+    /** Stops or resumes logging remote writes. Local writes go on. */
+    public void holdDeliveries(boolean held) {
+        deliveriesHeld = held;
+    }
+
+    /** Whether the last attempt to log something found no room, and no more has come free since. */
+    public boolean isDiskFull() {
+        return diskFull;
+    }
+
+    /** Waiting for a write to succeed would not do: there may be none, and a full disk takes no snapshot. */
+    public void lookForRoom() {
+        if (diskFull && !measuringRoom) {
+            measuringRoom = true;
+            env.loop().offload(Lane.COMMIT, env.storage().disk()::usableBytes, roomBytes -> {
+                measuringRoom = false;
+                setDiskFull(diskFull && roomBytes <= roomWhenFullBytes);
+            });
+        }
+    }
+
+    /** Raises the log's maps to a snapshot that the store has installed, waiting for room if need be. */
+    public void raise(ClockMap installed, Runnable then) {
+        env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(() -> logWriter.raise(installed)), raised -> {
+            if (raised) {
+                then.run();
+            } else {
+                env.loop().schedule(RETRY_MILLIS, () -> raise(installed, then));
+            }
+        });
+    }
+
+    public void commitNext() {
+        if (committing) {
+            return;
+        }
+        List<Request> group = takeRequests();
+        // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
+        // And one that has just waited for a slice of a backlog does not wait for another.
+        boolean alone = !group.isEmpty() && (diskFull || tookBacklog);
+        List<RemoteBatch> slice = alone || (group.isEmpty() && isGathering()) ? List.of() : takeDeliveries();
+        tookBacklog = slice.stream().anyMatch(RemoteBatch::backlog);
+        if (group.isEmpty() && slice.isEmpty()) {
+            return;
+        }
+        committing = true;
+        logging = slice;
+        gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
+        List<List<Edit>> edits = group.stream().map(Request::edits).toList();
+        long wallMillis = env.loop().wallMillis();
+        env.loop().offload(Lane.COMMIT, () -> tryCommit(edits, slice, wallMillis), attempt -> {
+            committing = false;
+            logging = List.of();
+            switch (attempt) {
+                case Committed(var commit) -> announce(group, slice, commit);
+                case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
+                case Faulted(var cause) -> isolate(group, slice, cause);
+            }
+            env.changed();
+            commitNext();
+        });
+    }
+
+    /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */
+    private boolean isGathering() {
+        long leftMillis = gatherUntilMillis - env.nowMillis();
+        if (leftMillis <= 0
+                || deliveries.isEmpty()
+                || deliveries.getLast().backlog()
+                || deliveries.getFirst().backlog()) {
+            return false;
+        }
+        if (!wakeIsScheduled) {
+            wakeIsScheduled = true;
+            env.loop().schedule(leftMillis, () -> {
+                wakeIsScheduled = false;
+                commitNext();
+            });
+        }
+        return true;
+    }
+
+    private Attempt tryCommit(List<List<Edit>> edits, List<RemoteBatch> slice, long wallMillis) {
+        LogWriter.Commit commit;
+        try {
+            commit = logWriter.commit(edits, slice, wallMillis);
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        } catch (LogWriter.RequestFault fault) {
+            return new Faulted(fault.reason);
+        }
+        if (!commit.writes().isEmpty()) {
+            env.store().applyLocal(commit.writes(), commit.spans());
+        }
+        return new Committed(commit);
+    }
+
+    private void announce(List<Request> group, List<RemoteBatch> slice, LogWriter.Commit commit) {
+        if (!commit.writes().isEmpty()) {
+            confirmations.wrote(commit.writes().getLast().tag());
+        }
+        if (!commit.writes().isEmpty()
+                || slice.stream().anyMatch(batch -> !batch.blocks().isEmpty())) {
+            setDiskFull(false);
+        }
+        for (int i = 0; i < slice.size(); i++) {
+            if (commit.outcomes().get(i) instanceof RemoteBatch.Logged logged) {
+                applier.add(logged.fresh(), logged.logEnd(), slice.get(i).backlog());
+            }
+        }
+        // Callbacks may start the next commit, so they come only once the applier has all of this one.
+        for (int i = 0; i < slice.size(); i++) {
+            slice.get(i).done().accept(commit.outcomes().get(i));
+        }
+        // Waking the clients takes as long as an fsync, and the disk need not stand idle meanwhile.
+        commitNext();
+        for (int i = 0; i < group.size(); i++) {
+            group.get(i).done().accept(commit.answers().get(i));
+        }
+    }
+
+    private void refuse(List<Request> group, List<RemoteBatch> slice, long roomBytes) {
+        setDiskFull(true);
+        roomWhenFullBytes = roomBytes;
+        if (slice.isEmpty()) {
+            group.forEach(request -> request.done().accept(new WriteOutcome.DiskFull()));
+        } else {
+            putBack(group, slice);
+            retryDeliveriesMillis = env.nowMillis() + RETRY_MILLIS;
+        }
+    }
+
+    /** Nothing was logged, so everything but the request at fault can simply be tried again. */
+    private void isolate(List<Request> group, List<RemoteBatch> slice, RuntimeException cause) {
+        if (group.size() == 1) {
+            putBack(List.of(), slice);
+            group.getFirst().done().accept(new WriteOutcome.Failed(cause));
+        } else {
+            putBack(group, slice);
+            suspects = group.size();
+        }
+    }
+
+    private void putBack(List<Request> group, List<RemoteBatch> slice) {
+        group.reversed().forEach(requests::addFirst);
+        slice.reversed().forEach(deliveries::addFirst);
+        dropOrphans();
+    }
+
+    private void setDiskFull(boolean full) {
+        if (diskFull != full) {
+            diskFull = full;
+            env.report(new ReplicaEvent.DiskFull(full));
+        }
+    }
+
+    private List<Request> takeRequests() {
+        if (suspects > 0) {
+            suspects--;
+            return List.of(requests.remove());
+        }
+        List<Request> group = new ArrayList<>();
+        for (long edits = 0, bytes = 0; edits < MAX_EDITS && bytes < MAX_LOCAL_BYTES && !requests.isEmpty(); ) {
+            group.add(requests.remove());
+            for (Edit edit : group.getLast().edits()) {
+                edits++;
+                bytes += edit.heapBytes();
+            }
+        }
+        return group;
+    }
+
+    private List<RemoteBatch> takeDeliveries() {
+        List<RemoteBatch> slice = new ArrayList<>();
+        if (deliveriesHeld || !applier.hasRoom() || (diskFull && env.nowMillis() < retryDeliveriesMillis)) {
+            return slice;
+        }
+        for (long bytes = 0; bytes < MAX_REMOTE_BYTES && !deliveries.isEmpty(); ) {
+            slice.add(deliveries.remove());
+            bytes += slice.getLast().sizeBytes();
+        }
+        return slice;
+    }
+}

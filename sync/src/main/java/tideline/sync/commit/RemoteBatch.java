@@ -1,0 +1,29 @@
+package tideline.sync.commit;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tideline.record.block.Block;
+
+/**
+ * Verified blocks from a peer, on their way into the log.
+ *
+ * @param backlog whether much more is on its way, so that applying can wait for a larger batch
+ */
+public record RemoteBatch(Origin origin, List<Block> blocks, boolean backlog, Consumer<Outcome> done) {
+    /** The stream that they came by. Its deliveries are logged in order, and none after one is rejected. */
+    public interface Origin {
+        boolean isClosed();
+    }
+
+    public sealed interface Outcome {}
+
+    /** @param logEnd the blocks' writes are all durable here, before this position */
+    public record Logged(List<Block> fresh, long duplicates, long logEnd) implements Outcome {}
+
+    /** The peer sent what no correct replica would. */
+    public record Rejected(String reason) implements Outcome {}
+
+    long sizeBytes() {
+        return blocks.stream().mapToLong(block -> block.bytes().length).sum();
+    }
+}

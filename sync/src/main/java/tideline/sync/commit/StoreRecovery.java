@@ -1,0 +1,83 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.LogDamagedException;
+import tideline.log.LogExtent;
+import tideline.log.LogRead;
+import tideline.log.SalvagedLog;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.store.api.Store;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Storage;
+
+/** Brings the log and the store into step at a start, before anything reads either. */
+public final class StoreRecovery {
+    private static final int READ_BYTES = 1 << 20;
+
+    private StoreRecovery() {}
+
+    /**
+     * The lineage must know the store's writes.
+     *
+     * @throws LogDamagedException if the log cannot supply what the store lacks
+     */
+    public static void run(Storage storage, long wallMillis) {
+        CausalContext logged = logged(storage);
+        List<Tag> unlogged = storage.store().applied().heads().stream()
+                .filter(head -> !logged.covers(head))
+                .toList();
+        if (!unlogged.isEmpty()) {
+            // The crash came between a snapshot's install and the raising of the log's maps, or the log is new.
+            // The other heads stay above the cutoff: with an unsent write below it, a depot would need a snapshot.
+            storage.log().raise(ClockMap.of(unlogged));
+        }
+        storage.salvage().forEach(salvage -> DiskRoom.suffices(() -> takeBack(salvage, storage, wallMillis)));
+        applyLogged(storage);
+    }
+
+    /** As much as needs nothing from a peer. The rest is the {@link Salvager}'s. */
+    private static void takeBack(SalvagedLog salvage, Storage storage, long wallMillis) {
+        while (salvage.next(logged(storage), false) instanceof List<Block> blocks && !blocks.isEmpty()) {
+            storage.log().append(Blocks.without(blocks, logged(storage)), wallMillis);
+        }
+    }
+
+    private static CausalContext logged(Storage storage) {
+        return new CausalContext(storage.lineage(), storage.log().extent().newest());
+    }
+
+    private static void applyLogged(Storage storage) {
+        Store store = storage.store();
+        LogExtent extent = storage.log().extent();
+        CausalContext held = new CausalContext(storage.lineage(), store.applied());
+        if (!held.covers(extent.oldest())) {
+            throw new LogDamagedException("the store lacks writes that have left the log");
+        }
+        List<Block> batch = new ArrayList<>();
+        long batchBytes = 0;
+        for (long position = storage.log().find(held); position < extent.end(); ) {
+            if (!(storage.log().read(position, extent.end(), held, READ_BYTES) instanceof LogRead.Found found)) {
+                throw new LogDamagedException("the store lacks writes that are damaged in the log");
+            }
+            for (Block block : found.blocks()) {
+                batch.addAll(held.overlap(block.ranges()) == 0 ? List.of(block) : Blocks.without(List.of(block), held));
+                batchBytes += block.rawBytes();
+                held.add(block.ranges());
+                if (batchBytes >= store.batchLimitBytes()) {
+                    store.replay(List.copyOf(batch));
+                    batch.clear();
+                    batchBytes = 0;
+                }
+            }
+            position = found.next();
+        }
+        if (!batch.isEmpty()) {
+            store.replay(batch);
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package tideline.sync.delta;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.Stamps;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.sync.catchup.Inbound;
+import tideline.sync.catchup.Sink;
+import tideline.sync.commit.RemoteBatch;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.model.LinkCounters;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.stream.EtaEstimator;
+import tideline.sync.stream.ReceiveWindow;
+import tideline.sync.stream.StreamReceiver;
+import tideline.sync.wire.Message.VerdictReply;
+import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.Peer;
+
+/**
+ * Takes in a stream of blocks: verifies several messages at once, logs them in order, and confirms each once it is
+ * fsynced. Blocks are verified first because they are logged and passed on as they are, and a bad one would be for ever.
+ */
+public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
+    private static final long STAMPS_AHEAD_MILLIS = 60_000;
+
+    /** Verifying so little takes the loop less time than waking another thread would. */
+    private static final int TINY_BYTES = 1 << 10;
+
+    private static final int TINY_RAW_BYTES = 8 << 10;
+
+    private sealed interface Checked {}
+
+    private record Sound(List<Block> blocks) implements Checked {}
+
+    private record Unsound(String problem) implements Checked {}
+
+    private static final class Arrival {
+        final long through;
+        final boolean backlog;
+        final long sizeBytes;
+
+        @Nullable
+        Checked checked;
+
+        Arrival(Writes writes) {
+            through = writes.through();
+            backlog = writes.backlog();
+            sizeBytes =
+                    writes.blocks().stream().mapToLong(block -> block.length).sum();
+        }
+    }
+
+    private final Sink sink;
+    private final Environment env;
+    private final Peer peer;
+    private final Inbound.Link link;
+    private final VerdictReply reply;
+    private final ReceiveWindow window;
+    private final EtaEstimator eta;
+    private final ApplyRate applyRate;
+    private final Deque<Arrival> arrivals = new ArrayDeque<>();
+    private long loggedThrough = -1;
+    private long loggedWrites;
+    private long loggedWritesWhenLevel;
+
+    /** Of the messages that have been logged, duplicates and all. */
+    private long sampledBytes;
+
+    private long sampledWrites;
+    private int unloggedMessages;
+    private long movedMillis;
+    private boolean begun;
+    private boolean closed;
+
+    public DeltaReceiver(Sink sink, Peer peer, Inbound.Link link, VerdictReply reply) {
+        this.sink = sink;
+        this.env = sink.env();
+        this.peer = peer;
+        this.link = link;
+        this.reply = reply;
+        window = new ReceiveWindow(peer, reply.stream());
+        eta = new EtaEstimator(env.nowMillis(), reply.verdict().missingWrites());
+        applyRate = new ApplyRate(env.host().processors(), env.nowMillis());
+        if (reply.verdict().missingWrites() > 0) {
+            sink.counters().deltasReceived++;
+        }
+    }
+
+    public void on(Writes writes) {
+        begun = true;
+        movedMillis = unloggedMessages++ == 0 ? env.nowMillis() : movedMillis;
+        Arrival arrival = new Arrival(writes);
+        window.received(arrival.sizeBytes);
+        arrivals.add(arrival);
+        boolean isTiny = !writes.backlog() && arrival.sizeBytes <= TINY_BYTES && rawBytes(writes) <= TINY_RAW_BYTES;
+        if (isTiny || writes.blocks().isEmpty()) {
+            onChecked(arrival, check(writes.blocks()));
+        } else {
+            Lane lane = writes.backlog() ? Lane.BULK : Lane.LIVE;
+            env.loop().offload(lane, () -> check(writes.blocks()), checked -> onChecked(arrival, checked));
+        }
+    }
+
+    /** Whether all that the verdict counted is durable here. */
+    public boolean hasBacklog() {
+        return loggedThrough < reply.logEnd();
+    }
+
+    /** On the link, so far. */
+    public OptionalDouble bytesPerWrite() {
+        return sampledWrites == 0 ? OptionalDouble.empty() : OptionalDouble.of((double) sampledBytes / sampledWrites);
+    }
+
+    /** For how long messages have been here without one of them reaching the log. */
+    public long stalledMillis() {
+        return unloggedMessages == 0 ? 0 : env.nowMillis() - movedMillis;
+    }
+
+    public OptionalDouble coresWritesPerSecond() {
+        return applyRate.writesPerSecond();
+    }
+
+    /** How many writes of the present gap have been logged. A live stream that falls behind begins a new gap. */
+    public long loggedOfGap() {
+        return loggedWrites - loggedWritesWhenLevel;
+    }
+
+    public boolean isFarBehind() {
+        return begun && missingWrites() > env.tuning().liveWrites();
+    }
+
+    @Override
+    public boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public boolean isOver() {
+        return false;
+    }
+
+    /** Exact at the verdict. Afterwards it assumes that the peer's newer writes are all missing here. */
+    @Override
+    public long missingWrites() {
+        long peerEnd = Math.max(link.announcedEnd(), reply.logEnd());
+        long expected = reply.verdict().missingWrites() + peerEnd - reply.logEnd();
+        return Math.clamp(expected - loggedWrites, 0, Math.max(0, peerEnd - loggedThrough));
+    }
+
+    @Override
+    public @Nullable Long etaSeconds() {
+        return eta.etaSeconds(missingWrites());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        arrivals.clear();
+        sink.committer().dropOrphans();
+    }
+
+    private static long rawBytes(Writes writes) {
+        return writes.blocks().stream()
+                .map(Block::parse)
+                .mapToLong(Block::rawBytes)
+                .sum();
+    }
+
+    private Checked check(List<byte[]> encoded) {
+        try {
+            List<Block> blocks = encoded.stream().map(Block::parse).toList();
+            for (Block block : blocks) {
+                MalformedException.unless(Stamps.isLegal(block.highestStamp()), "illegal stamp");
+            }
+            env.store().verify(blocks);
+            return new Sound(blocks);
+        } catch (MalformedException e) {
+            return new Unsound("bad block: " + Objects.toString(e.getMessage()));
+        }
+    }
+
+    private void onChecked(Arrival arrival, Checked checked) {
+        arrival.checked = checked;
+        while (!arrivals.isEmpty() && arrivals.element().checked instanceof Checked next) {
+            Arrival first = arrivals.remove();
+            switch (next) {
+                case Sound(var blocks) -> {
+                    blocks.forEach(block -> link.sent(block.ranges()));
+                    var batch =
+                            new RemoteBatch(this, blocks, first.backlog, outcome -> onLogged(first, blocks, outcome));
+                    sink.committer().deliver(batch);
+                }
+                case Unsound(var problem) -> peer.drop(problem);
+            }
+        }
+    }
+
+    private void onLogged(Arrival arrival, List<Block> blocks, RemoteBatch.Outcome outcome) {
+        switch (outcome) {
+            case RemoteBatch.Rejected(var reason) -> peer.drop(reason);
+            case RemoteBatch.Logged(var fresh, long duplicates, long logEnd) -> {
+                unloggedMessages--;
+                movedMillis = env.nowMillis();
+                count(fresh, duplicates);
+                sampledBytes += arrival.sizeBytes;
+                sampledWrites += Blocks.writeCount(fresh) + duplicates;
+                // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
+                sink.confirmations().confirm(peer, sink.confirmations().ownPartOf(blocks));
+                if (!closed) {
+                    loggedThrough = arrival.through;
+                    link.logged(arrival.through, logEnd);
+                    if (!hasBacklog() && !isFarBehind()) {
+                        loggedWritesWhenLevel = loggedWrites;
+                    }
+                    eta.note(env.nowMillis(), missingWrites());
+                    if (arrival.backlog) {
+                        applyRate.note(env.nowMillis(), loggedWrites);
+                    }
+                    window.confirm(arrival.sizeBytes);
+                }
+            }
+        }
+    }
+
+    private void count(List<Block> fresh, long duplicates) {
+        LinkCounters counters = sink.counters();
+        long writes = Blocks.writeCount(fresh);
+        loggedWrites += writes;
+        counters.writesReceived += writes;
+        counters.duplicates += duplicates;
+        link.counted(writes, duplicates);
+        long stamp = fresh.stream().mapToLong(Block::highestStamp).max().orElse(0);
+        long aheadMillis = Stamps.millis(stamp) - env.loop().wallMillis();
+        boolean leaps = Stamps.millis(stamp) - Stamps.millis(counters.highestStampReceived) > STAMPS_AHEAD_MILLIS;
+        if (leaps && aheadMillis > STAMPS_AHEAD_MILLIS) {
+            env.report(new ReplicaEvent.StampsAhead(peer.name(), aheadMillis));
+        }
+        counters.highestStampReceived = Math.max(counters.highestStampReceived, stamp);
+    }
+}

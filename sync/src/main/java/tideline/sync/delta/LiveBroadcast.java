@@ -1,0 +1,185 @@
+package tideline.sync.delta;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.LogExtent;
+import tideline.log.LogRead;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+
+/**
+ * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so on each beat they
+ * are joined, once, and every train is sent the same bytes. The beats are kept for about as long as it takes the log to
+ * repack that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
+ */
+public final class LiveBroadcast {
+    /** Long enough for blocks that fit a 5 Mbit/s link at the full rate, and short of a second's staleness. */
+    private static final long BEAT_MILLIS = 200;
+
+    private static final int MOST_BEATS = 256;
+
+    /**
+     * So many times more are kept while a live stream that has fallen behind still needs them. From the log, each such
+     * stream must be packed again without its train's own writes, and a depot has not the cores for many at once.
+     */
+    private static final int MORE_FOR_LAGGARDS = 8;
+
+    /** A train's stream. */
+    interface Follower {
+        /** The train's last upload, if none of its uploads can depend on another write from this position on. */
+        @Nullable
+        Tag independentFrom(long position);
+
+        /** Whether it has been live, and has since fallen behind this position. */
+        boolean lagsBehind(long position);
+    }
+
+    private record Joined(long next, @Nullable BroadcastBatch batch) {}
+
+    private final Environment env;
+    private final Confirmations confirmations;
+    private final List<Follower> followers = new ArrayList<>();
+
+    /** By the position at which each starts. There are gaps where the log grew too fast to be followed. */
+    private final NavigableMap<Long, BroadcastBatch> beats = new TreeMap<>();
+
+    private long keptBytes;
+    private long end;
+    private long restUntilMillis = Long.MIN_VALUE;
+    private boolean joining;
+
+    public LiveBroadcast(Environment env, Confirmations confirmations) {
+        this.confirmations = confirmations;
+        this.env = env;
+    }
+
+    /** Beats, if there is news and the last beat was long enough ago. */
+    public void advance() {
+        long from = end;
+        LogExtent log = env.log().extent();
+        long to = log.end();
+        if (env.nowMillis() < restUntilMillis || joining || to == from) {
+            return;
+        }
+        // A snapshot leaves a gap in its writers' ticks, and the blocks on either side of it cannot be joined.
+        boolean spansInstall = from < log.raisedAt();
+        if (followers.isEmpty() || spansInstall || to - from > env.tuning().liveWrites()) {
+            end = to;
+            return;
+        }
+        restUntilMillis = env.nowMillis() + BEAT_MILLIS;
+        env.loop().schedule(BEAT_MILLIS, env::changed);
+        joining = true;
+        List<Tag> independent = followers.stream()
+                .map(follower -> follower.independentFrom(from))
+                .filter(Objects::nonNull)
+                .toList();
+        boolean allowsEcho = allowsEcho();
+        env.loop().offload(Lane.LIVE, () -> join(from, log, independent, allowsEcho), joined -> {
+            joining = false;
+            end = joined.next();
+            if (joined.batch() != null) {
+                keep(from, joined.batch());
+            }
+            if (end < to) {
+                // A full beat gains nothing by waiting, and resting would cap what every train is sent.
+                restUntilMillis = Long.MIN_VALUE;
+            }
+            env.changed();
+        });
+    }
+
+    void follow(Follower follower) {
+        followers.add(follower);
+    }
+
+    void unfollow(Follower follower) {
+        followers.remove(follower);
+    }
+
+    /** With many trains, a few of a train's own writes may be left in a block that it shares with others. */
+    boolean allowsEcho() {
+        return followers.size() > env.tuning().exactStreams();
+    }
+
+    /** The beat at a position, as one train needs it. Null if only a look at that train's map can tell what it needs. */
+    @Nullable
+    BroadcastBatch beatFor(PeerFrontier train, long position) {
+        BroadcastBatch batch = beats.get(position);
+        return batch != null && batch.newest() != null && train.isAtOrBefore(position)
+                ? batch.without(train.uploaded(), allowsEcho())
+                : null;
+    }
+
+    /** Followers read no further than this, which keeps them in step with the beats. */
+    long end() {
+        return end;
+    }
+
+    /** A message's worth of beats, from the one that holds a position. Null if none does. */
+    LogRead.@Nullable Found beatsBetween(long position, long limit) {
+        Map.Entry<Long, BroadcastBatch> first = beats.floorEntry(position);
+        if (first == null || first.getValue().next() <= position) {
+            return null;
+        }
+        List<Block> blocks = new ArrayList<>();
+        long next = first.getKey();
+        for (long bytes = 0;
+                bytes < env.tuning().readBytes() && next < limit && beats.get(next) instanceof BroadcastBatch batch; ) {
+            blocks.addAll(batch.blocks());
+            bytes += batch.sizeBytes();
+            next = batch.next();
+        }
+        return new LogRead.Found(blocks, next);
+    }
+
+    /** Where the first beat after a position starts, or else the end. */
+    long nextBeat(long position) {
+        return Objects.requireNonNullElse(beats.higherKey(position), end);
+    }
+
+    private void keep(long from, BroadcastBatch batch) {
+        beats.put(from, batch);
+        keptBytes += batch.sizeBytes();
+        while (hasTooMany(1)
+                && (hasTooMany(MORE_FOR_LAGGARDS)
+                        || !isNeeded(beats.firstEntry().getValue()))) {
+            keptBytes -= beats.pollFirstEntry().getValue().sizeBytes();
+        }
+    }
+
+    private boolean hasTooMany(long times) {
+        return beats.size() > times * MOST_BEATS
+                || (beats.size() > 1 && keptBytes > times * env.log().limits().segmentBytes());
+    }
+
+    private boolean isNeeded(BroadcastBatch batch) {
+        return followers.stream().anyMatch(follower -> follower.lagsBehind(batch.next()));
+    }
+
+    private Joined join(long from, LogExtent log, List<Tag> independent, boolean allowsEcho) {
+        var nothing = env.causalContext(ClockMap.EMPTY);
+        LogRead read = env.log().read(from, log.end(), nothing, 4 * env.tuning().readBytes());
+        if (!(read instanceof LogRead.Found(var logged, long next))) {
+            // Each stream will find that out for itself.
+            return new Joined(log.end(), null);
+        }
+        // If the log has just been repacked, the first block reaches back into the beat before, and cannot follow it.
+        if (Blocks.writeCount(logged) != next - from) {
+            return new Joined(next, null);
+        }
+        List<Block> blocks = List.copyOf(BroadcastBatch.arrange(logged, independent, allowsEcho));
+        ClockMap newest = next == log.end() ? log.newest() : null;
+        return new Joined(next, new BroadcastBatch(blocks, next, newest, confirmations.ownPartOf(blocks)));
+    }
+}

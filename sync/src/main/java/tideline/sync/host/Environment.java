@@ -1,0 +1,111 @@
+package tideline.sync.host;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.log.Log;
+import tideline.store.api.Store;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
+
+/**
+ * What every part of a replica is handed.
+ *
+ * @param onChange asks the replica to look over all its parts soon. A part calls it after a change that others may be
+ *     waiting for, and so need not know who they are.
+ */
+public record Environment(
+        ReplicaSettings settings, Host host, Storage storage, Runnable onChange, long wallOffsetMillis) {
+    public Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange) {
+        this(
+                settings,
+                host,
+                storage,
+                onChange,
+                host.loop().wallMillis() - host.loop().nowMillis());
+    }
+
+    public String name() {
+        return settings.name();
+    }
+
+    public boolean isDepot() {
+        return settings.role() == Role.DEPOT;
+    }
+
+    public SyncTuning tuning() {
+        return settings.tuning();
+    }
+
+    public Loop loop() {
+        return host.loop();
+    }
+
+    public long nowMillis() {
+        return host.loop().nowMillis();
+    }
+
+    /** The wall time had it not jumped since the start. The log ages by this, so that no jump can empty it. */
+    public long steadyWallMillis() {
+        return wallOffsetMillis + nowMillis();
+    }
+
+    public Lineage lineage() {
+        return storage.lineage();
+    }
+
+    public Log log() {
+        return storage.log();
+    }
+
+    public Store store() {
+        return storage.store();
+    }
+
+    public ClockMap newest() {
+        return log().extent().newest();
+    }
+
+    /** Whether whoever holds this lacks writes that have left the log, so that only a snapshot can help. */
+    public boolean isBelowCutoff(CausalContext held) {
+        return !held.covers(log().extent().oldest());
+    }
+
+    public CausalContext causalContext(ClockMap map) {
+        return new CausalContext(lineage(), map);
+    }
+
+    public void report(ReplicaEvent event) {
+        host.events().accept(event);
+    }
+
+    public void changed() {
+        onChange.run();
+    }
+
+    /**
+     * As {@link Loop#offload}, for work that the replica can do without. Its failure is reported, and does not end the
+     * process.
+     *
+     * @param then is given nothing if it failed
+     */
+    public <T> void offloadOptional(Lane lane, String name, Supplier<T> work, Consumer<Optional<T>> then) {
+        Supplier<Runnable> attempt = () -> {
+            try {
+                T result = work.get();
+                return () -> then.accept(Optional.of(result));
+            } catch (RuntimeException failure) {
+                return () -> {
+                    report(new ReplicaEvent.OptionalWorkFailed(name, failure));
+                    then.accept(Optional.empty());
+                };
+            }
+        };
+        loop().offload(lane, attempt, Runnable::run);
+    }
+}

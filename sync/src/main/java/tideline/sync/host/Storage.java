@@ -1,0 +1,20 @@
+package tideline.sync.host;
+
+import java.util.List;
+import tideline.base.disk.Disk;
+import tideline.clock.Lineage;
+import tideline.log.Log;
+import tideline.log.SalvagedLog;
+import tideline.store.api.Store;
+
+/**
+ * What a replica keeps. Whoever opened the parts closes them.
+ *
+ * @param disk for the replica's own few files; it may be the log's
+ * @param salvage earlier logs that were set aside after damage, oldest first
+ */
+public record Storage(Disk disk, Lineage lineage, Log log, Store store, List<SalvagedLog> salvage) {
+    public Storage(Disk disk, Lineage lineage, Log log, Store store) {
+        this(disk, lineage, log, store, List.of());
+    }
+}

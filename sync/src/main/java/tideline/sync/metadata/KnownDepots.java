@@ -1,0 +1,52 @@
+package tideline.sync.metadata;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.ReplicaMetadata.KnownDepot;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.wire.Message.Resume;
+
+/**
+ * The other depots that a depot has lately been linked to, whoever dialled. They are saved in the {@link ReplicaMetadata}, since a
+ * depot that restarts during a partition must still know whom it is missing. One is forgotten once this process has
+ * gone without it for the log's retention. That is counted in running time, which no wrong wall clock can shorten.
+ */
+public final class KnownDepots {
+    private record Sighting(int version, long atMillis, boolean isLinked) {}
+
+    private final Environment env;
+    private final SortedMap<String, Sighting> byName = new TreeMap<>();
+
+    public KnownDepots(Environment env, List<KnownDepot> saved) {
+        this.env = env;
+        saved.forEach(depot -> note(depot.name(), depot.version(), false));
+    }
+
+    /** Called as a link comes up, and as it ends. */
+    public void note(String name, int version, boolean isLinked) {
+        byName.put(name, new Sighting(version, env.nowMillis(), isLinked));
+    }
+
+    public void forgetLongAbsent() {
+        long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();
+        byName.values().removeIf(depot -> !depot.isLinked() && depot.atMillis() <= sinceMillis);
+    }
+
+    public boolean isAnyAbsent() {
+        return byName.values().stream().anyMatch(depot -> !depot.isLinked());
+    }
+
+    /** An older one would take a snapshot from a train that had a compacted transfer, and force one on its own trains. */
+    public boolean allKnowOfCompacting() {
+        return byName.values().stream()
+                .allMatch(depot -> depot.version() >= ProtocolVersions.introducing(Resume.class));
+    }
+
+    public List<KnownDepot> all() {
+        return byName.entrySet().stream()
+                .map(depot -> new KnownDepot(depot.getKey(), depot.getValue().version()))
+                .toList();
+    }
+}

@@ -1,0 +1,65 @@
+package tideline.sync.metadata;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+
+/** Saves the {@link ReplicaMetadata} when it has changed: at once if it matters or has come to rest, and otherwise now and then. */
+public final class MetadataSaver {
+    private static final long LAZY_MILLIS = 5_000;
+    private static final long RETRY_MILLIS = 1_000;
+
+    private final Environment env;
+    private final Supplier<ReplicaMetadata> current;
+    private @Nullable ReplicaMetadata saved;
+    private ClockMap lastConfirmed = ClockMap.EMPTY;
+    private long triedMillis;
+    private boolean saving;
+    private boolean failed;
+
+    public MetadataSaver(Environment env, @Nullable ReplicaMetadata saved, Supplier<ReplicaMetadata> current) {
+        this.env = env;
+        this.saved = saved;
+        this.current = current;
+        this.triedMillis = env.nowMillis();
+    }
+
+    /** Whether a crash now would bring the replica back as restoring, though the disk has room to say otherwise. */
+    public boolean stillSaysRestoring() {
+        return !failed && (saved == null || saved.restoring());
+    }
+
+    public void saveIfDue() {
+        long sinceMillis = env.nowMillis() - triedMillis;
+        if (saving || (failed && sinceMillis < RETRY_MILLIS)) {
+            return;
+        }
+        ReplicaMetadata metadata = current.get();
+        boolean atRest = metadata.confirmed().equals(lastConfirmed);
+        lastConfirmed = metadata.confirmed();
+        if (isUrgent(metadata, atRest) || (sinceMillis >= LAZY_MILLIS && !metadata.equals(saved))) {
+            saving = true;
+            triedMillis = env.nowMillis();
+            Runnable save = () -> metadata.save(env.storage().disk());
+            env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(save), done -> {
+                saving = false;
+                failed = !done;
+                saved = done ? metadata : saved;
+                env.changed();
+            });
+        }
+    }
+
+    private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
+        return saved == null
+                || saved.restoring() != metadata.restoring()
+                || !saved.membership().equals(metadata.membership())
+                || !saved.contacts().equals(metadata.contacts())
+                || !saved.depots().equals(metadata.depots())
+                || saved.leases().size() != metadata.leases().size()
+                || (atRest && !saved.confirmed().equals(metadata.confirmed()));
+    }
+}

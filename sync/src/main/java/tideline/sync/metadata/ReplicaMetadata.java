@@ -1,0 +1,81 @@
+package tideline.sync.metadata;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.Disk;
+import tideline.clock.ClockMap;
+import tideline.sync.wire.Membership;
+
+/**
+ * The little that a replica remembers besides its writes, in one checksummed file. Losing it is safe: the replica is
+ * then restoring, and keeps its log until peers have confirmed it again.
+ *
+ * @param contacts the depots of its fleet that have answered at its peers' addresses
+ * @param confirmed this replica's own writes that some peer has
+ * @param depots see {@link KnownDepots}. They come last, where the first release, which lacks them, does not look.
+ */
+public record ReplicaMetadata(
+        boolean restoring,
+        Membership membership,
+        List<Contact> contacts,
+        ClockMap confirmed,
+        List<Lease> leases,
+        List<KnownDepot> depots) {
+
+    public static final String FILE = "memo";
+    private static final int VERSION = 4;
+
+    public record Contact(String address, String name) {}
+
+    public record KnownDepot(String name, int version) {}
+
+    public record Lease(String holder, long position) {}
+
+    /** Null if it is missing or damaged. */
+    public static @Nullable ReplicaMetadata load(Disk disk) {
+        byte[] bytes = disk.readAll(FILE);
+        return bytes == null ? null : parse(bytes);
+    }
+
+    /** Null if the file's bytes are damaged. */
+    public static @Nullable ReplicaMetadata parse(byte[] bytes) {
+        try {
+            ByteReader in = new ByteReader(bytes);
+            MalformedException.unless(
+                    in.fixedInt() == Checksums.of(bytes, Integer.BYTES, bytes.length), "bad checksum");
+            MalformedException.unless(in.varLong() == VERSION, "unknown version");
+            return new ReplicaMetadata(
+                    in.bool(),
+                    Membership.readFrom(in),
+                    in.list(_ -> new Contact(in.string(), in.string())),
+                    ClockMap.readFrom(in),
+                    in.list(_ -> new Lease(in.string(), in.varLong())),
+                    in.remaining() == 0
+                            ? List.of()
+                            : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE))));
+        } catch (MalformedException _) {
+            return null;
+        }
+    }
+
+    /** For a log that starts again with other positions, and may lack what this one had. */
+    public ReplicaMetadata forNewLog() {
+        return new ReplicaMetadata(true, membership, contacts, confirmed, List.of(), depots);
+    }
+
+    public void save(Disk disk) {
+        ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
+        membership.writeTo(out);
+        out.list(contacts, (contact, _) -> out.string(contact.address()).string(contact.name()));
+        confirmed.writeTo(out);
+        out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
+        out.list(depots, (depot, _) -> out.string(depot.name()).varLong(depot.version()));
+        byte[] body = out.toBytes();
+        int checksum = Checksums.of(body, 0, body.length);
+        disk.replace(FILE, new ByteWriter().fixedInt(checksum).raw(body).toBytes());
+    }
+}

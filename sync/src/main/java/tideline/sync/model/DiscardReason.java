@@ -1,0 +1,18 @@
+package tideline.sync.model;
+
+/** Why a staged transfer had to be thrown away. */
+public enum DiscardReason {
+    DISK_FULL("there is no room for it"),
+    MALFORMED("it is damaged"),
+    STALE("its source has reclaimed tombstones that it could not make up for");
+
+    private final String reason;
+
+    DiscardReason(String reason) {
+        this.reason = reason;
+    }
+
+    public String reason() {
+        return reason;
+    }
+}

@@ -1,0 +1,32 @@
+package tideline.sync.model;
+
+/** Totals since the process started. */
+public final class LinkCounters {
+    public long deltasReceived;
+    public long snapshotsInstalled;
+    public long compactedInstalled;
+    public long writesReceived;
+    public long duplicates;
+    public long bytesReceived;
+    public long deltasSent;
+    public long snapshotsSent;
+    public long snapshotsResumed;
+    public long leasesBroken;
+    public long writesSent;
+    public long bytesSent;
+    public long highestStampReceived;
+
+    public ReplicaStatus.Received received(long moreSnapshots, long moreCompacted) {
+        return new ReplicaStatus.Received(
+                deltasReceived,
+                snapshotsInstalled + moreSnapshots,
+                compactedInstalled + moreCompacted,
+                writesReceived,
+                duplicates,
+                bytesReceived);
+    }
+
+    public ReplicaStatus.Sent sent() {
+        return new ReplicaStatus.Sent(deltasSent, snapshotsSent, snapshotsResumed, leasesBroken, writesSent, bytesSent);
+    }
+}

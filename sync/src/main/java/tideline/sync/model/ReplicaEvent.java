@@ -1,0 +1,146 @@
+package tideline.sync.model;
+
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Verdict;
+
+/** Something that an operator would want a line in the log for. */
+public sealed interface ReplicaEvent {
+    record LinkUp(String peer, Role role, int version) implements ReplicaEvent {}
+
+    record LinkDown(String peer, String reason) implements ReplicaEvent {}
+
+    /** The two replicas met, and one would not have the other. */
+    record Refused(String peer, String reason) implements ReplicaEvent {}
+
+    /** So many bytes of a message had crossed before a cut, and were not sent again. */
+    record PayloadResumed(String peer, int keptBytes) implements ReplicaEvent {}
+
+    record VerdictGiven(String peer, Verdict verdict) implements ReplicaEvent {}
+
+    record VerdictReceived(String peer, Verdict verdict) implements ReplicaEvent {}
+
+    /** The log was cut ahead of a stream, which ended at a block boundary. */
+    record LeaseBroken(String peer) implements ReplicaEvent {}
+
+    record SnapshotOffered(String peer, long firstChunk) implements ReplicaEvent {}
+
+    /** No snapshot that is prepared, or was made for another peer, will do for this one. */
+    record ScanBegun(String peer) implements ReplicaEvent {}
+
+    /** The rest of a delta will come as a snapshot of what it changed. */
+    record SwitchedToCompacted(String peer, String reason) implements ReplicaEvent {}
+
+    /** A transfer that was interrupted goes on, at the same source or another, or has to give up its last snapshot. */
+    record TransferResumed(String peer, TransferPlan plan) implements ReplicaEvent {}
+
+    /** All of a transfer has arrived, and the store is about to take it in. */
+    record InstallBegun(boolean compacted) implements ReplicaEvent {}
+
+    /** @param compacted whether a log could have given a delta instead */
+    record SnapshotInstalled(boolean compacted) implements ReplicaEvent {}
+
+    /** The snapshot just installed was whole, since its source had reclaimed tombstones that this replica never had. */
+    record SnapshotJoined() implements ReplicaEvent {}
+
+    record TransferDiscarded(DiscardReason cause) implements ReplicaEvent {}
+
+    /** Tombstones older than this will be dropped. */
+    record Reclaimed(long ageMillis) implements ReplicaEvent {}
+
+    /** This train leaves one depot's queue for another depot. */
+    record SentOn(String peer, String sooner) implements ReplicaEvent {}
+
+    /** This train now gets the fleet's writes from a neighbour, or if that is null, no longer does. */
+    record Following(@Nullable String neighbour, String reason) implements ReplicaEvent {}
+
+    record StateChanged(ReplicaState state) implements ReplicaEvent {}
+
+    /** This replica's disk has lost some of its own writes, which a peer still has. */
+    record OldDisk(String peer) implements ReplicaEvent {}
+
+    /** @param repaired false if the log has to be cut at this position */
+    record LogDamaged(long through, boolean repaired) implements ReplicaEvent {}
+
+    /** @param complete false if some writes in a log that was set aside depend on others that nobody has sent */
+    record Salvaged(boolean complete) implements ReplicaEvent {}
+
+    /** @param rewritten false if there was no room to */
+    record LineageDamaged(boolean rewritten) implements ReplicaEvent {}
+
+    /** The scrub has found damage, and the store cannot be replaced until a peer that holds its writes is linked. */
+    record StoreDamaged(String problem) implements ReplicaEvent {}
+
+    /** The two replicas hold the same writes to some record among these keys, and show it differently. */
+    record Diverged(String peer, KeyInterval keys) implements ReplicaEvent {}
+
+    record DiskFull(boolean full) implements ReplicaEvent {}
+
+    /** Work that the replica can do without has failed, and it carries on. */
+    record OptionalWorkFailed(String work, RuntimeException cause) implements ReplicaEvent {}
+
+    /** Writes are arriving with stamps from the future, so some replica's wall clock is wrong. */
+    record StampsAhead(String peer, long aheadMillis) implements ReplicaEvent {}
+
+    default String describe() {
+        return switch (this) {
+            case LinkUp(var peer, var role, var version) ->
+                "link to %s %s is up, at version %d".formatted(role, peer, version);
+            case LinkDown(var peer, var reason) -> "link to %s is down: %s".formatted(peer, reason);
+            case Refused(var peer, var reason) -> "no link with %s: %s".formatted(peer, reason);
+            case PayloadResumed(var peer, var bytes) ->
+                "resumed a message from %s after %d bytes".formatted(peer, bytes);
+            case VerdictGiven(var peer, var verdict) -> "verdict for %s: %s".formatted(peer, explain(verdict));
+            case VerdictReceived(var peer, var verdict) -> "verdict from %s: %s".formatted(peer, explain(verdict));
+            case LeaseBroken(var peer) -> "the log was cut ahead of the stream to " + peer;
+            case SnapshotOffered(var peer, var chunk) -> "snapshot for %s, from chunk %d".formatted(peer, chunk);
+            case ScanBegun(var peer) -> "scanning the store to make a snapshot for " + peer;
+            case SwitchedToCompacted(var peer, var reason) ->
+                "the rest from %s comes compacted: %s".formatted(peer, reason);
+            case TransferResumed(var peer, var plan) ->
+                plan == TransferPlan.DIVERGED
+                        ? peer + " lacks writes of the snapshot that was last being received, which is dropped"
+                        : "an interrupted snapshot goes on from " + peer;
+            case InstallBegun(var compacted) -> compacted ? "installing a compacted transfer" : "installing a snapshot";
+            case SnapshotInstalled(var compacted) ->
+                compacted ? "installed a compacted transfer" : "installed a snapshot";
+            case SnapshotJoined() -> "that snapshot was whole: this replica was behind by more than --reclaim-after";
+            case TransferDiscarded(var cause) -> "a half-received snapshot was thrown away: " + cause.reason();
+            case Reclaimed(var millis) -> "reclaiming the tombstones of more than %d s ago".formatted(millis / 1000);
+            case SentOn(var peer, var sooner) ->
+                "moving from the queue at %s to %s, which has room sooner".formatted(peer, sooner);
+            case Following(var neighbour, var reason) ->
+                "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
+            case StateChanged(var state) -> "state is " + state;
+            case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
+            case LogDamaged(var through, var repaired) ->
+                "the log was damaged before position %d, and %s"
+                        .formatted(through, repaired ? "is repaired" : "will be cut there; check the disk");
+            case Salvaged(var complete) ->
+                complete
+                        ? "every write that could be read from the damaged log is back"
+                        : "some writes in the damaged log wait for one that no peer has sent; see 'tideline salvage'";
+            case LineageDamaged(var rewritten) ->
+                "the lineage's file was damaged, and %s; check the disk"
+                        .formatted(rewritten ? "is rewritten" : "there is no room to rewrite it");
+            case OptionalWorkFailed(var work, var cause) -> work + " failed, and will be tried again: " + cause;
+            case StoreDamaged(var problem) ->
+                problem + "; it will be replaced once a peer that can refill it is linked";
+            case Diverged(var peer, var keys) ->
+                "records differ between here and %s, among the keys %s".formatted(peer, keys.describe());
+            case DiskFull(var full) -> full ? "the disk is full: refusing writes" : "the disk has room again";
+            case StampsAhead(var peer, var millis) ->
+                "writes from %s are stamped %d s ahead of this wall clock".formatted(peer, millis / 1000);
+        };
+    }
+
+    private static String explain(Verdict verdict) {
+        String reason = switch (verdict.kind()) {
+            case CURRENT -> "the maps are equal";
+            case DELTA -> "the log covers the gap";
+            case UNKNOWN -> "the requester has a clock that the source lacks, so a delta goes back too";
+            case AHEAD -> "the requester has writes that the source lacks, so a delta goes back too";
+            case BELOW_CUTOFF -> "the gap starts before the log does, so it takes a snapshot";
+        };
+        return "%s, %d writes missing (%s)".formatted(verdict.kind(), verdict.missingWrites(), reason);
+    }
+}

@@ -1,0 +1,160 @@
+package tideline.sync.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.record.Key;
+
+/**
+ * A replica's account of itself, for operators.
+ *
+ * @param currentAsOfMillis wall time up to which it holds all that its depots announced, or null if never yet
+ * @param depotCutOff whether a train's depot has peers and can reach none of them
+ * @param source the peer that a train gets the fleet's writes from, which is its depot or a neighbour
+ * @param unsentWrites this replica's writes that no peer has confirmed, not counting a train's neighbours
+ * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
+ * @param linkVersion the newest version of the protocol that it speaks
+ * @param minPeerVersion the oldest that it serves
+ * @param uplink null on a train
+ * @param absent on a depot, peers that have been linked since the process started, and are not now
+ */
+public record ReplicaStatus(
+        String name,
+        Role role,
+        ReplicaState state,
+        @Nullable Long currentAsOfMillis,
+        boolean depotCutOff,
+        @Nullable String source,
+        int clockMapEntries,
+        long unsentWrites,
+        long stampsAheadMillis,
+        boolean diskFull,
+        int linkVersion,
+        int minPeerVersion,
+        Received received,
+        Sent sent,
+        LogSize log,
+        Reclaiming reclaiming,
+        Scrub scrub,
+        @Nullable Uplink uplink,
+        List<Link> links,
+        List<Absent> absent) {
+
+    /**
+     * Totals for this process. A delta counts when it begins, and a snapshot once it is installed.
+     *
+     * @param snapshots those for a gap that no log covered
+     * @param compacted those that were taken although a log covered the gap
+     */
+    public record Received(long deltas, long snapshots, long compacted, long writes, long duplicates, long bytes) {}
+
+    /** Totals for this process. */
+    public record Sent(
+            long deltas, long snapshots, long resumedSnapshots, long brokenLeases, long writes, long bytes) {}
+
+    /**
+     * @param afterSeconds how long tombstones are kept, or null if for ever
+     * @param overdueSeconds how much longer than that the oldest have been kept, to within a quarter of it
+     * @param heldBackBy why, in words
+     */
+    public record Reclaiming(
+            @Nullable Long afterSeconds,
+            long overdueSeconds,
+            @Nullable String heldBackBy) {}
+
+    /**
+     * A depot's own link, which all its peers share.
+     *
+     * @param statedBytesPerSecond as the operator gave it, if at all
+     * @param bytesPerSecond all that it has sent in the last few seconds
+     * @param backlogs in the order in which they are served
+     */
+    public record Uplink(@Nullable Long statedBytesPerSecond, long bytesPerSecond, List<Backlog> backlogs) {}
+
+    /** @param queuePlace from 1, or null if it is being sent */
+    public record Backlog(
+            String peer,
+            long bytesLeft,
+            long bytesPerSecond,
+            @Nullable Integer queuePlace,
+            @Nullable Long startsInSeconds) {}
+
+    public record LogSize(long writes, long bytes, long oldestAgeSeconds, int leases) {}
+
+    /**
+     * What the search for rot has found. The totals are for this process.
+     *
+     * @param completedMillis the wall time at which it last reached the end of the store, or null if never yet
+     * @param logFaults damaged files of the log, whether repaired or dropped
+     * @param storeDamaged whether the store is waiting to be replaced
+     * @param comparedRecords at this replica's request
+     */
+    public record Scrub(
+            long bytes,
+            @Nullable Long completedMillis,
+            long logFaults,
+            boolean storeDamaged,
+            long comparedRecords,
+            long divergences,
+            @Nullable Divergence lastDivergence) {}
+
+    /**
+     * Keys among which this replica and a peer show some record differently. Null stands for an end of the store.
+     *
+     * @param after exclusive
+     * @param through inclusive
+     */
+    public record Divergence(
+            String peer, @Nullable Key after, @Nullable Key through, long foundMillis) {}
+
+    /**
+     * A link that is up, or a configured peer that has none. The unprefixed figures are for what this replica receives.
+     *
+     * @param peer its name, or its address if it has never answered
+     * @param version of the protocol, as the two ends agreed
+     * @param streaming false for a link that is only standing by
+     * @param verdict the last that the peer gave this replica
+     * @param method how the missing writes are coming, and {@code methodReason} why, in words
+     * @param queuePlace from 1, while the peer holds this replica's backlog back for others'
+     * @param peerFollows the neighbour that the peer gets its writes from, if it is such a train
+     * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
+     * @param clockSkewMillis how far the peer's wall clock is ahead of this one
+     * @param downReason why the last link or attempt ended, if there is no link now
+     */
+    public record Link(
+            String peer,
+            @Nullable Role role,
+            boolean up,
+            @Nullable Integer version,
+            boolean streaming,
+            @Nullable ReplicaState peerState,
+            @Nullable String verdict,
+            @Nullable CatchUpMethod method,
+            @Nullable String methodReason,
+            long missingWrites,
+            @Nullable Long etaSeconds,
+            @Nullable Integer queuePlace,
+            @Nullable Long startsInSeconds,
+            @Nullable String peerVerdict,
+            @Nullable CatchUpMethod peerMethod,
+            long peerMissingWrites,
+            @Nullable Long peerEtaSeconds,
+            long peerUnsentWrites,
+            @Nullable String peerFollows,
+            @Nullable Long bytesPerSecond,
+            long silentMillis,
+            long clockSkewMillis,
+            @Nullable String downReason) {
+
+        public static Link down(String peer, @Nullable String reason) {
+            return new Link(
+                    peer, null, false, null, false, null, null, null, null, 0, null, null, null, null, null, 0, null, 0,
+                    null, null, 0, 0, reason);
+        }
+    }
+
+    /**
+     * @param version of its last link
+     * @param secondsUntilSnapshot roughly, until the log no longer covers its gap; 0 if already so
+     */
+    public record Absent(String peer, Role role, int version, long silentSeconds, long secondsUntilSnapshot) {}
+}

@@ -1,0 +1,61 @@
+package tideline.sync.model;
+
+/**
+ * The sizes at which a replica changes its behaviour. The simulator shrinks them, to reach every path with few writes.
+ *
+ * @param liveWrites a stream that is further than this from the end of the log is a backlog, which a depot schedules
+ * @param readBytes how much of the log goes into one message
+ * @param minWindowBytes how much may be unconfirmed on the slowest link
+ * @param uplinkBytesPerSecond the most that a depot sends over all its links together, or 0 if nobody has said
+ * @param exactStreams with more trains than this, a depot stops cutting each train's own writes out of shared blocks
+ * @param fanOut a depot's children in the tree
+ * @param longestDeltaMillis a delta that the link would take longer than this to carry may be compacted
+ * @param scrubBytesPerSecond how fast the log and the store are searched for rot, in steps of {@code readBytes}; 0 for never
+ */
+public record SyncTuning(
+        long liveWrites,
+        int readBytes,
+        int minWindowBytes,
+        long uplinkBytesPerSecond,
+        int exactStreams,
+        int fanOut,
+        long longestDeltaMillis,
+        long scrubBytesPerSecond) {
+    public static final SyncTuning DEFAULT = new SyncTuning(100_000, 1 << 20, 256 << 10, 0, 8, 4, 45_000, 2 << 20);
+
+    public SyncTuning withLongestDelta(long millis) {
+        return new SyncTuning(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                uplinkBytesPerSecond,
+                exactStreams,
+                fanOut,
+                millis,
+                scrubBytesPerSecond);
+    }
+
+    public SyncTuning withUplink(long bytesPerSecond) {
+        return new SyncTuning(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                bytesPerSecond,
+                exactStreams,
+                fanOut,
+                longestDeltaMillis,
+                scrubBytesPerSecond);
+    }
+
+    public SyncTuning withScrubRate(long bytesPerSecond) {
+        return new SyncTuning(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                uplinkBytesPerSecond,
+                exactStreams,
+                fanOut,
+                longestDeltaMillis,
+                bytesPerSecond);
+    }
+}

@@ -1,5 +1,0 @@
-/**
- * Decides how far removals (tombstones) may be dropped. Any choice is safe, since a peer that lacks a dropped removal is
- * sent a whole snapshot. That is dear, so the choice waits for age, and for the depots. See docs/reclaiming.md.
- */
-package tideline.sync.reclaim;

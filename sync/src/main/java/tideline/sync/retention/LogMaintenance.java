@@ -1,0 +1,137 @@
+package tideline.sync.retention;
+
+import java.util.function.Consumer;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.ClockMap;
+import tideline.log.Log;
+import tideline.log.LogRead;
+import tideline.log.Retention;
+import tideline.record.block.Block;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.host.DiskRoom;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaEvent;
+
+/** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, repacks and mends it. */
+public final class LogMaintenance {
+    private static final long RETRY_MILLIS = 500;
+
+    /** A depot's blocks go over many slow links, so it packs them as tightly as it can. */
+    private static final int DEPOT_BLOCK_WRITES = Block.MAX_WRITES / 2;
+
+    /** A train's are seldom read again. Packing its depot's beats once more would cost as much as applying them. */
+    private static final int TRAIN_BLOCK_WRITES = 1_000;
+
+    private final Environment env;
+    private final LogLeases leases;
+    private final Confirmations confirmations;
+    private boolean hasFellowDepots;
+    private boolean flushWanted;
+    private boolean maintaining;
+    private boolean working;
+
+    public LogMaintenance(Environment env, LogLeases leases, Confirmations confirmations) {
+        this.env = env;
+        this.leases = leases;
+        this.confirmations = confirmations;
+    }
+
+    /**
+     * What no other depot has is kept for twice the retention, if there is room. When it is gone, one depot's outage
+     * ends in a snapshot for every other depot, and then for all their trains.
+     */
+    public void expectFellowDepots(boolean expected) {
+        hasFellowDepots = expected;
+    }
+
+    public void tick(boolean diskIsFull) {
+        long wallMillis = env.steadyWallMillis();
+        long leasedFrom = leases.leasedFrom();
+        Log log = env.log();
+        log.truncate(wallMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull));
+        if (hasFellowDepots) {
+            long retentionAgoMillis = wallMillis - log.limits().retentionMillis();
+            log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false));
+        }
+        if (!maintaining) {
+            maintaining = true;
+            Runnable maintain = () -> log.maintain(wallMillis);
+            env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(maintain), _ -> maintaining = false);
+        }
+        work();
+    }
+
+    /**
+     * Repairs the log, or else cuts it past the damage, so that peers which lack those writes get a snapshot.
+     *
+     * @param then runs once a read will no longer meet the damage
+     */
+    public void mend(LogRead.Damaged damage, Runnable then) {
+        env.loop().offload(Lane.UPKEEP, () -> env.log().repair(damage), repaired -> {
+            env.report(new ReplicaEvent.LogDamaged(damage.through(), repaired));
+            if (repaired) {
+                then.run();
+            } else {
+                discard(damage, then);
+            }
+        });
+    }
+
+    /** @param then is told whether the lineage's file could be written again */
+    public void mendLineage(Consumer<Boolean> then) {
+        env.loop().offload(Lane.COMMIT, env.log()::rewriteLineage, then);
+    }
+
+    /** For damage that is beyond repair. */
+    public void discard(LogRead.Damaged damage, Runnable then) {
+        env.log().discard(damage, this::isFlushed);
+        if (env.log().extent().start() >= damage.through()) {
+            then.run();
+        } else {
+            env.loop().schedule(RETRY_MILLIS, () -> discard(damage, then));
+        }
+    }
+
+    private boolean mayEverDrop(ClockMap segmentEnd) {
+        return confirmations.isSafe(segmentEnd) && isFlushed(segmentEnd);
+    }
+
+    private boolean isFlushed(ClockMap segmentEnd) {
+        boolean flushed = env.causalContext(env.store().flushed()).covers(segmentEnd);
+        flushWanted |= !flushed;
+        return flushed;
+    }
+
+    private boolean mayDropByAge(ClockMap segmentEnd) {
+        return !hasFellowDepots
+                || env.causalContext(confirmations.heldByDepots()).covers(segmentEnd);
+    }
+
+    private void work() {
+        if (working) {
+            return;
+        }
+        working = true;
+        boolean flush = flushWanted;
+        flushWanted = false;
+        env.loop().offload(Lane.UPKEEP, () -> flushAndRepack(flush), more -> {
+            working = false;
+            if (more) {
+                work();
+            }
+        });
+    }
+
+    /** Returns whether there may be more to repack. */
+    private boolean flushAndRepack(boolean flush) {
+        try {
+            if (flush) {
+                env.store().flush();
+            }
+            return env.log().repack(env.isDepot() ? DEPOT_BLOCK_WRITES : TRAIN_BLOCK_WRITES);
+        } catch (DiskFullException _) {
+            return false;
+        }
+    }
+}

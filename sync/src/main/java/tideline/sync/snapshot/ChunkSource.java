@@ -1,0 +1,32 @@
+package tideline.sync.snapshot;
+
+import java.util.function.Consumer;
+import tideline.store.api.SnapshotChunk;
+
+/** Where the chunks of a {@link ServedSnapshot} are kept, to be read by number. On the loop. */
+sealed interface ChunkSource permits SpooledChunks, PreparedChunks {
+    enum Phase {
+        MAKING,
+        COMPLETE,
+        /** There will be no more chunks, and those that there are lead nowhere. */
+        ABANDONED
+    }
+
+    Phase phase();
+
+    /** How many can be read so far. */
+    int count();
+
+    /** Of those, roughly. */
+    long sizeBytes();
+
+    /** If the chunk turns out to be lost, the source is abandoned and {@code then} does not run. */
+    void read(int number, Consumer<SnapshotChunk> then);
+
+    void abandon();
+
+    /** Whether a lane is at work on it, so that it may not yet be deleted. */
+    boolean isBusy();
+
+    void delete();
+}

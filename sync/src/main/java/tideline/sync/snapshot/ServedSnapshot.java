@@ -1,0 +1,106 @@
+package tideline.sync.snapshot;
+
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.sync.host.Environment;
+
+/** One snapshot at its source, and who is using it. It is kept for a while after its last sender, to be resumed. */
+final class ServedSnapshot {
+    /** @param fromKey empty if it has every key */
+    record Scope(ClockMap base, ClockMap map, byte[] fromKey) {}
+
+    private final Environment env;
+    private final long id;
+    private final Scope scope;
+    private final long writes;
+    private final boolean isWhole;
+    private final ChunkSource chunks;
+    private int senders;
+    private long usedMillis;
+
+    /** Whether a peer has begun it that could not go on with another, from the key that it had reached. */
+    private boolean irreplaceable;
+
+    ServedSnapshot(Environment env, long id, Scope scope, ChunkSource chunks) {
+        this.env = env;
+        this.id = id;
+        this.scope = scope;
+        this.writes = env.causalContext(scope.base()).countMissing(scope.map());
+        this.isWhole = needsWhole(env.causalContext(scope.base()));
+        this.chunks = chunks;
+        usedMillis = env.nowMillis();
+    }
+
+    long id() {
+        return id;
+    }
+
+    Scope scope() {
+        return scope;
+    }
+
+    ChunkSource chunks() {
+        return chunks;
+    }
+
+    /** Whether its receiver must delete the records that it lacks, since their tombstones have been reclaimed. */
+    boolean isWhole() {
+        return isWhole;
+    }
+
+    boolean isBeingMade() {
+        return chunks.phase() == ChunkSource.Phase.MAKING;
+    }
+
+    boolean isComplete() {
+        return chunks.phase() == ChunkSource.Phase.COMPLETE;
+    }
+
+    /** A prepared one costs nothing to open again, and so each peer gets one that is cut to its own measure. */
+    boolean isPrepared() {
+        return chunks instanceof PreparedChunks;
+    }
+
+    /**
+     * A peer that needs a whole snapshot could get none smaller, however little it lacks. For any other, the writes that
+     * this one stands for are the only measure of its size before it is made.
+     */
+    boolean isWorthSharing(CausalContext held) {
+        if (isPrepared() || scope.fromKey().length > 0) {
+            return false;
+        }
+        long missingWrites = held.countMissing(scope.map());
+        return needsWhole(held) ? missingWrites > 0 : !isWhole && writes <= 2 * missingWrites;
+    }
+
+    /** Whether the log still reaches back to it. If not, a receiver would only need another. */
+    boolean isUseful() {
+        return chunks.phase() != ChunkSource.Phase.ABANDONED && !env.isBelowCutoff(env.causalContext(scope.map()));
+    }
+
+    boolean suits(CausalContext held) {
+        return held.covers(scope.base()) && isUseful();
+    }
+
+    void retain(boolean resumesByKey) {
+        senders++;
+        irreplaceable |= !resumesByKey;
+    }
+
+    void release() {
+        senders--;
+        usedMillis = env.nowMillis();
+    }
+
+    boolean isIrreplaceable() {
+        return irreplaceable;
+    }
+
+    boolean isUnusedFor(long millis) {
+        return senders == 0 && env.nowMillis() - usedMillis >= millis;
+    }
+
+    private boolean needsWhole(CausalContext held) {
+        return !held.covers(env.store().reclaimed());
+    }
+}

@@ -1,0 +1,237 @@
+package tideline.sync.snapshot;
+
+import tideline.clock.ClockMap;
+import tideline.log.LogExtent;
+import tideline.sync.catchup.CatchUpMethodPolicy;
+import tideline.sync.catchup.CatchUpPermit;
+import tideline.sync.commit.Applier;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.GroupCommitter;
+import tideline.sync.commit.VisibleMap;
+import tideline.sync.host.Environment;
+import tideline.sync.model.ClockMaps;
+import tideline.sync.model.LinkCounters;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.snapshot.staging.SpoolEntry;
+import tideline.sync.snapshot.staging.StagedTransfer;
+
+/**
+ * Installs the staged transfer once it is complete, while local reads and writes go on:
+ *
+ * <ol>
+ *   <li>Stop logging remote writes, and apply those already logged, since the snapshot was trimmed by them.
+ *   <li>Stop every outbound stream.
+ *   <li>Merge the snapshot into the store, at one instant.
+ *   <li>Raise the log's two maps. A crash before this is mended at the next start, from the store's map.
+ *   <li>Only then let it count as {@link VisibleMap}.
+ * </ol>
+ */
+public final class SnapshotInstallation {
+    private enum Phase {
+        IDLE,
+        DRAINING,
+        MERGING,
+        MERGED,
+        RAISING,
+        RAISED
+    }
+
+    /** The links, which must know when the log stops telling the whole story, and when it does again. */
+    public interface Barrier {
+        void beforeInstall();
+
+        void afterInstall(boolean installed);
+    }
+
+    private final Environment env;
+    private final LinkCounters counters;
+    private final GroupCommitter committer;
+    private final Applier applier;
+    private final Confirmations confirmations;
+    private final VisibleMap visible;
+    private final StagedTransfer staged;
+    private final CatchUpMethodPolicy compaction;
+    private Phase phase = Phase.IDLE;
+
+    /**
+     * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
+     * transfer, which is only a convenience, waits until a peer has these.
+     */
+    private ClockMap uploadFirst;
+
+    public SnapshotInstallation(
+            Environment env,
+            LinkCounters counters,
+            GroupCommitter committer,
+            Applier applier,
+            Confirmations confirmations,
+            VisibleMap visible) {
+        this.env = env;
+        this.counters = counters;
+        this.committer = committer;
+        this.applier = applier;
+        this.confirmations = confirmations;
+        this.visible = visible;
+        staged = new StagedTransfer(env);
+        compaction = new CatchUpMethodPolicy(env);
+        uploadFirst = toUpload();
+    }
+
+    /** While this is so, the newest map is about to leap, and a request would be wasted. */
+    public boolean isUnderWay() {
+        return phase != Phase.IDLE;
+    }
+
+    public boolean isMerging() {
+        return phase != Phase.IDLE && phase != Phase.DRAINING;
+    }
+
+    /** The log's maps, with a snapshot that readers can see before the log has been raised to it. */
+    public ClockMaps maps() {
+        ClockMap installed = isReadableButUnfinished() ? staged.map() : ClockMap.EMPTY;
+        LogExtent extent = env.log().extent();
+        return new ClockMaps(
+                extent.newest().join(installed, env.lineage()), extent.oldest().join(installed, env.lineage()));
+    }
+
+    /** The counters, with a snapshot that readers can see before its last step has counted it. */
+    public ReplicaStatus.Received received() {
+        boolean uncounted = isReadableButUnfinished();
+        return counters.received(uncounted && !staged.isCompacted() ? 1 : 0, uncounted && staged.isCompacted() ? 1 : 0);
+    }
+
+    public void advance(Barrier barrier) {
+        if (isMerging()) {
+            visible.withhold();
+        }
+        phase = switch (phase) {
+            case IDLE -> isDue() ? drain() : phase;
+            case DRAINING ->
+                !committer.isLoggingDeliveries() && applier.hasApplied(Long.MAX_VALUE) ? merge(barrier) : phase;
+            case MERGING -> staged.isEmpty() ? finish(barrier, false) : phase;
+            case MERGED -> raise();
+            case RAISING -> phase;
+            case RAISED -> finish(barrier, true);
+        };
+    }
+
+    /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
+    public void tick(CatchUpPermit permit) {
+        if (isUnderWay() || staged.isEmpty()) {
+            return;
+        }
+        if (committer.isDiskFull()) {
+            staged.giveWay();
+        } else if (!permit.isTaken() && (staged.isStale() || staged.isOvertaken())) {
+            staged.discard();
+        }
+    }
+
+    public boolean hasNothingStaged() {
+        return staged.isEmpty() && staged.isSettled();
+    }
+
+    public boolean wantsRoom() {
+        return staged.wantsRoom();
+    }
+
+    public StagedTransfer staged() {
+        return staged;
+    }
+
+    public CatchUpMethodPolicy compaction() {
+        return compaction;
+    }
+
+    public boolean hasRoom() {
+        return !committer.isDiskFull() && !staged.lacksRoom();
+    }
+
+    /** @param continues whether it goes on from what is staged, or else takes its place */
+    void stage(SpoolEntry.Start start, boolean continues) {
+        if (!continues && !staged.isEmpty()) {
+            staged.discard();
+        }
+        if (staged.isEmpty()) {
+            uploadFirst = toUpload();
+            compaction.onBegun();
+        }
+        staged.add(start);
+    }
+
+    /** No log at hand covers the gap any more, so the transfer is no longer only a convenience. */
+    public void stopWaitingForUpload() {
+        uploadFirst = ClockMap.EMPTY;
+        env.changed();
+    }
+
+    /** The store shows the merge at once, and the loop hears of it later. */
+    private boolean isReadableButUnfinished() {
+        return isMerging()
+                && !staged.isEmpty()
+                && env.causalContext(env.store().applied()).covers(staged.map());
+    }
+
+    private ClockMap toUpload() {
+        return env.settings().hasNeighbours() ? env.newest() : confirmations.written();
+    }
+
+    private boolean isDue() {
+        return staged.isComplete() && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
+    }
+
+    private Phase drain() {
+        if (staged.isOvertaken()) {
+            staged.discard();
+            return Phase.IDLE;
+        }
+        committer.holdDeliveries(true);
+        env.changed();
+        return Phase.DRAINING;
+    }
+
+    private Phase merge(Barrier barrier) {
+        env.report(new ReplicaEvent.InstallBegun(staged.isCompacted()));
+        barrier.beforeInstall();
+        visible.withhold();
+        staged.install(() -> enter(Phase.MERGED));
+        return Phase.MERGING;
+    }
+
+    private Phase raise() {
+        committer.raise(staged.map(), () -> enter(Phase.RAISED));
+        return Phase.RAISING;
+    }
+
+    private Phase finish(Barrier barrier, boolean installed) {
+        if (installed) {
+            count(staged.isCompacted());
+            confirmations.confirm(confirmations.ownPartOf(staged.map()));
+            compaction.onCaughtUp();
+            staged.discard();
+        }
+        visible.release();
+        committer.holdDeliveries(false);
+        barrier.afterInstall(installed);
+        env.changed();
+        return Phase.IDLE;
+    }
+
+    private void count(boolean compacted) {
+        if (compacted) {
+            counters.compactedInstalled++;
+        } else {
+            counters.snapshotsInstalled++;
+        }
+        env.report(new ReplicaEvent.SnapshotInstalled(compacted));
+        if (staged.isJoined()) {
+            env.report(new ReplicaEvent.SnapshotJoined());
+        }
+    }
+
+    private void enter(Phase next) {
+        phase = next;
+        env.changed();
+    }
+}

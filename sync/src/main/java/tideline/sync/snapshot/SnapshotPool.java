@@ -1,0 +1,259 @@
+package tideline.sync.snapshot;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.store.api.PreparedSnapshot;
+import tideline.store.api.SnapshotReader;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.metadata.KnownDepots;
+import tideline.sync.model.ReplicaEvent;
+
+/**
+ * Finds each waiting peer a snapshot: the one that it had begun, or else a prepared one, or else one made on demand. Of
+ * those it makes as few as it can, and one at a time. A new one is trimmed by what all its takers hold, and a peer
+ * shares one unless that would more than double what it is sent. So all that need a whole one share it.
+ */
+public final class SnapshotPool {
+    /** Trains return in groups, and the first waits this long for the others. */
+    private static final long GATHER_MILLIS = 300;
+
+    /** How long an unused snapshot that was made on demand waits for a cut receiver to resume it. */
+    private static final long KEEP_MILLIS = 30 * 60_000;
+
+    /** The same for one that goes on costing something: old files that it pins, or the work of making it. */
+    private static final long KEEP_COSTLY_MILLIS = 30_000;
+
+    private static final int MOST_KEPT_IDLE = 2;
+
+    private record Opened(SnapshotReader reader, Disk.File file) {}
+
+    private final Environment env;
+    private final KnownDepots depots;
+    private final SnapshotChooser chooser;
+    private final List<ServedSnapshot> snapshots = new ArrayList<>();
+    private final List<SnapshotSender> choosing = new ArrayList<>();
+    private final List<SnapshotSender> waiting = new ArrayList<>();
+    private final Queue<Runnable> estimates = new ArrayDeque<>();
+    private boolean starting;
+    private boolean diskIsFull;
+
+    public SnapshotPool(Environment env, KnownDepots depots) {
+        this.depots = depots;
+        this.env = env;
+        this.chooser = new SnapshotChooser(env);
+        Disk disk = env.storage().disk();
+        disk.list().stream()
+                .filter(name -> name.startsWith(SpooledChunks.FILE_PREFIX))
+                .forEach(disk::delete);
+    }
+
+    /** Deletes the snapshots that are no longer worth their space. */
+    public void tick(boolean isFull) {
+        diskIsFull = isFull;
+        int idle = 0;
+        for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {
+            if (diskIsFull || !snapshot.isUseful()) {
+                snapshot.chunks().abandon();
+            }
+            if (!snapshot.isUnusedFor(0) || snapshot.chunks().isBusy()) {
+                continue;
+            }
+            boolean hasExpired = snapshot.isPrepared()
+                    ? snapshot.isUnusedFor(KEEP_COSTLY_MILLIS)
+                    : ++idle > MOST_KEPT_IDLE || snapshot.isUnusedFor(KEEP_MILLIS);
+            if (hasExpired || !snapshot.isUseful()) {
+                snapshots.remove(snapshot);
+                snapshot.chunks().delete();
+            }
+        }
+        match();
+    }
+
+    /** Whether there are none, so that they take no room on the disk. */
+    public boolean isEmpty() {
+        return snapshots.isEmpty();
+    }
+
+    /** Whether a peer that the log can serve may be sent a snapshot instead. */
+    public boolean mayCompact() {
+        return !diskIsFull && depots.allKnowOfCompacting();
+    }
+
+    /** What a snapshot would cost for a peer that holds this. One at a time, since each takes a thread from the senders. */
+    public void estimate(CausalContext held, Consumer<SnapshotChooser.Choice> then) {
+        estimates.add(() -> {
+            ClockMap base = env.store().applied().meet(held);
+            boolean mayCompact = mayCompact();
+            env.loop().offload(Lane.BULK, () -> mayCompact ? chooser.estimate(base) : SnapshotChooser.NEVER, choice -> {
+                estimates.remove();
+                if (!estimates.isEmpty()) {
+                    estimates.element().run();
+                }
+                then.accept(choice);
+            });
+        });
+        if (estimates.size() == 1) {
+            estimates.element().run();
+        }
+    }
+
+    /** Scans go one at a time, so this is true only if the peer can share one, or if no other is wanted. */
+    public boolean delaysNobody(CausalContext held) {
+        return snapshots.stream().anyMatch(snapshot -> snapshot.suits(held) && snapshot.isWorthSharing(held))
+                || (waiting.isEmpty()
+                        && snapshots.stream()
+                                .noneMatch(snapshot -> snapshot.isBeingMade() && !snapshot.isUnusedFor(0)));
+    }
+
+    void await(SnapshotSender sender) {
+        if (sender.takesPrepared() && begunBy(sender).isEmpty()) {
+            choosing.add(sender);
+            ClockMap base = env.store().applied().meet(sender.held());
+            env.loop()
+                    .offload(
+                            Lane.BULK,
+                            () -> Optional.ofNullable(chooser.openPrepared(base, sender.fromKey())),
+                            prepared -> onChosen(sender, base, prepared));
+        } else {
+            waiting.add(sender);
+            match();
+        }
+    }
+
+    void leave(SnapshotSender sender) {
+        choosing.remove(sender);
+        waiting.remove(sender);
+    }
+
+    private void onChosen(SnapshotSender sender, ClockMap base, Optional<PreparedSnapshot> prepared) {
+        if (choosing.remove(sender)) {
+            waiting.add(sender);
+        }
+        prepared.ifPresent(found -> {
+            var scope = new ServedSnapshot.Scope(base, found.map(), sender.fromKey());
+            add(env.host().random().nextLong(), scope, new PreparedChunks(env, found), List.of(sender));
+        });
+        match();
+    }
+
+    private void match() {
+        for (SnapshotSender sender : List.copyOf(waiting)) {
+            begunBy(sender).or(() -> sharedWith(sender)).ifPresent(snapshot -> give(snapshot, sender));
+        }
+        for (ServedSnapshot snapshot : snapshots) {
+            if (snapshot.isBeingMade()
+                    && !snapshot.isIrreplaceable()
+                    && snapshot.isUnusedFor(waiting.isEmpty() ? KEEP_COSTLY_MILLIS : 0)) {
+                snapshot.chunks().abandon();
+            }
+        }
+        if (!waiting.isEmpty() && !starting && snapshots.stream().noneMatch(ServedSnapshot::isBeingMade)) {
+            starting = true;
+            env.loop().schedule(GATHER_MILLIS, this::start);
+        }
+    }
+
+    private Optional<ServedSnapshot> begunBy(SnapshotSender sender) {
+        return snapshots.stream()
+                .filter(snapshot -> sender.hasBegun(snapshot) && snapshot.suits(sender.held()))
+                .findFirst();
+    }
+
+    private Optional<ServedSnapshot> sharedWith(SnapshotSender sender) {
+        return snapshots.reversed().stream()
+                .filter(snapshot -> sender.fromKey().length == 0 && snapshot.suits(sender.held()))
+                .filter(snapshot -> snapshot.isWorthSharing(sender.held()))
+                .findFirst();
+    }
+
+    private void give(ServedSnapshot snapshot, SnapshotSender sender) {
+        if (waiting.remove(sender)) {
+            sender.begin(snapshot);
+        }
+    }
+
+    private void start() {
+        if (waiting.isEmpty()) {
+            starting = false;
+            return;
+        }
+        List<SnapshotSender> takers = thoseLikeTheFirst();
+        ClockMap base = sharedBase(takers);
+        byte[] fromKey = takers.getFirst().fromKey();
+        long id = env.host().random().nextLong();
+        String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
+        env.loop().offload(Lane.BULK, () -> open(fileName, base, fromKey), opened -> {
+            starting = false;
+            if (opened.orElse(null) instanceof Opened(var reader, var file)) {
+                env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
+                var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey);
+                add(id, scope, new SpooledChunks(env, reader, fileName, file), takers);
+                match();
+            }
+        });
+    }
+
+    private void add(long id, ServedSnapshot.Scope scope, ChunkSource chunks, List<SnapshotSender> takers) {
+        ServedSnapshot made = new ServedSnapshot(env, id, scope, chunks);
+        snapshots.add(made);
+        // However large it has turned out, or they could wait for ever while one after another is made.
+        takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
+    }
+
+    private Optional<Opened> open(String fileName, ClockMap base, byte[] fromKey) {
+        try {
+            Disk.File file = env.storage().disk().open(fileName);
+            return Optional.of(new Opened(env.store().readSnapshot(base, fromKey), file));
+        } catch (DiskFullException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** One that goes on from the middle of the keys is like no other, and those that need it whole go by themselves. */
+    private List<SnapshotSender> thoseLikeTheFirst() {
+        SnapshotSender first = waiting.getFirst();
+        long writes = first.missingWrites();
+        ClockMap reclaimed = env.store().reclaimed();
+        boolean isTrimmed = first.held().covers(reclaimed);
+        return first.fromKey().length > 0
+                ? List.of(first)
+                : waiting.stream()
+                        .filter(sender ->
+                                sender.fromKey().length == 0 && sender.held().covers(reclaimed) == isTrimmed)
+                        .filter(sender -> sender.missingWrites() * 4 <= writes * 5)
+                        .filter(sender -> writes * 4 <= sender.missingWrites() * 5)
+                        .toList();
+    }
+
+    private ClockMap sharedBase(List<SnapshotSender> takers) {
+        ClockMap applied = env.store().applied();
+        ClockMap base = applied;
+        for (SnapshotSender taker : takers) {
+            base = base.meet(taker.held());
+        }
+        ClockMap slack = withSlack(base, env.causalContext(applied));
+        ClockMap reclaimed = env.store().reclaimed();
+        // The slack alone must not turn it into a whole snapshot.
+        return env.causalContext(base).covers(reclaimed) ? slack.join(reclaimed, env.lineage()) : slack;
+    }
+
+    /** Trims a fiftieth less than it could, so that it also suits a latecomer that lost its signal a little sooner. */
+    private static ClockMap withSlack(ClockMap base, CausalContext applied) {
+        return ClockMap.of(base.heads().stream()
+                .map(head -> {
+                    long slack = (applied.tickOf(head.clock()) - head.tick()) / 50;
+                    return new Tag(head.clock(), Math.max(1, head.tick() - slack));
+                })
+                .toList());
+    }
+}

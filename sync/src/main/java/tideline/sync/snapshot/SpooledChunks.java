@@ -1,0 +1,119 @@
+package tideline.sync.snapshot;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotReader;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+
+/**
+ * The chunks of a snapshot that is made on demand, spooled to a file so that it is made once for any number of trains.
+ * Chunks can be sent while later ones are being made. The file does not outlive the process.
+ */
+final class SpooledChunks implements ChunkSource {
+    static final String FILE_PREFIX = "snapshot-";
+
+    /** Left to itself, the kernel writes out gigabytes at once, and the log's next fsync waits behind them. */
+    private static final long SYNC_EVERY_BYTES = 32 << 20;
+
+    private record Place(long offset, int length, byte @Nullable [] completeBefore) {}
+
+    private record Step(Phase phase, @Nullable Place spooled) {}
+
+    private final Environment env;
+    private final String fileName;
+    private final Disk.File file;
+    private final List<Place> places = new ArrayList<>();
+    private Phase phase = Phase.MAKING;
+    private int jobs;
+
+    /** Takes over the reader and the file. */
+    SpooledChunks(Environment env, SnapshotReader reader, String fileName, Disk.File file) {
+        this.env = env;
+        this.fileName = fileName;
+        this.file = file;
+        makeNext(reader, 0);
+    }
+
+    @Override
+    public Phase phase() {
+        return phase;
+    }
+
+    @Override
+    public int count() {
+        return places.size();
+    }
+
+    @Override
+    public long sizeBytes() {
+        return places.isEmpty()
+                ? 0
+                : places.getLast().offset() + places.getLast().length();
+    }
+
+    @Override
+    public void read(int number, Consumer<SnapshotChunk> then) {
+        Place place = places.get(number);
+        jobs++;
+        env.loop().offload(Lane.BULK, () -> file.read(place.offset(), place.length()), bytes -> {
+            jobs--;
+            then.accept(new SnapshotChunk(bytes, place.completeBefore()));
+        });
+    }
+
+    @Override
+    public void abandon() {
+        phase = Phase.ABANDONED;
+    }
+
+    @Override
+    public boolean isBusy() {
+        return jobs > 0;
+    }
+
+    @Override
+    public void delete() {
+        env.loop().offload(Lane.UPKEEP, () -> {
+            file.close();
+            env.storage().disk().delete(fileName);
+        });
+    }
+
+    private void makeNext(SnapshotReader reader, long offset) {
+        boolean wanted = phase == Phase.MAKING;
+        jobs++;
+        env.loop().offload(Lane.BULK, () -> spool(reader, offset, wanted), step -> {
+            jobs--;
+            if (step.spooled() instanceof Place place) {
+                places.add(place);
+                makeNext(reader, offset + place.length());
+            } else if (phase == Phase.MAKING) {
+                phase = step.phase();
+            }
+            env.changed();
+        });
+    }
+
+    private Step spool(SnapshotReader reader, long offset, boolean wanted) {
+        Phase outcome = wanted ? Phase.COMPLETE : Phase.ABANDONED;
+        try {
+            if (wanted && reader.nextChunk() instanceof SnapshotChunk(var bytes, var completeBefore)) {
+                file.write(offset, bytes);
+                if (offset % SYNC_EVERY_BYTES + bytes.length >= SYNC_EVERY_BYTES) {
+                    file.sync();
+                }
+                return new Step(Phase.MAKING, new Place(offset, bytes.length, completeBefore));
+            }
+        } catch (DiskFullException _) {
+            outcome = Phase.ABANDONED;
+        }
+        reader.close();
+        return new Step(outcome, null);
+    }
+}

@@ -1,0 +1,113 @@
+package tideline.sync.snapshot.staging;
+
+import java.util.Arrays;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+
+/** Where a transfer stands, as far as can be told from its entries without decoding them. */
+final class TransferPosition {
+    private static final byte[] FIRST_KEY = {};
+
+    private final Lineage lineage;
+    private long entries;
+    private long entriesBeforeLastSnapshot;
+    private boolean compacted;
+    private ClockMap ceiling = ClockMap.EMPTY;
+
+    private boolean isInPass;
+    private boolean hasEndedAPass;
+    private byte[] nextKey = FIRST_KEY;
+    private long snapshotId;
+    private long snapshotChunks;
+
+    private long sizeBytes;
+    private boolean hasChunksSinceKey;
+
+    TransferPosition(Lineage lineage) {
+        this.lineage = lineage;
+    }
+
+    void advance(SpoolEntry entry) {
+        switch (entry) {
+            case SpoolEntry.Start start -> start(start);
+            case SpoolEntry.Chunk(var bytes) -> {
+                snapshotChunks++;
+                sizeBytes += bytes.length;
+                hasChunksSinceKey = true;
+            }
+            case SpoolEntry.KeyReached(var key) -> {
+                nextKey = Arrays.compareUnsigned(key, nextKey) > 0 ? key : nextKey;
+                hasChunksSinceKey = false;
+            }
+            case SpoolEntry.End() -> endPass();
+            case SpoolEntry.Writes(var blocks) ->
+                sizeBytes += blocks.stream().mapToLong(block -> block.length).sum();
+        }
+        entries++;
+    }
+
+    long entries() {
+        return entries;
+    }
+
+    long entriesBeforeLastSnapshot() {
+        return entriesBeforeLastSnapshot;
+    }
+
+    /** Whether it began although a log covered the gap. */
+    boolean isCompacted() {
+        return compacted;
+    }
+
+    ClockMap ceiling() {
+        return ceiling;
+    }
+
+    boolean isInPass() {
+        return isInPass;
+    }
+
+    boolean hasEndedAPass() {
+        return hasEndedAPass;
+    }
+
+    boolean hasChunksSinceKey() {
+        return hasChunksSinceKey;
+    }
+
+    byte[] nextKey() {
+        return nextKey;
+    }
+
+    /** Of the snapshot that is unfinished, or 0. */
+    long snapshotId() {
+        return snapshotId;
+    }
+
+    long snapshotChunks() {
+        return snapshotChunks;
+    }
+
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
+    private void start(SpoolEntry.Start start) {
+        compacted = entries == 0 ? start.compacted() : compacted;
+        entriesBeforeLastSnapshot = entries;
+        ceiling = ceiling.join(start.map(), lineage);
+        isInPass = true;
+        snapshotId = start.snapshotId();
+        snapshotChunks = 0;
+        hasChunksSinceKey = false;
+    }
+
+    private void endPass() {
+        isInPass = false;
+        hasEndedAPass = true;
+        nextKey = FIRST_KEY;
+        snapshotId = 0;
+        snapshotChunks = 0;
+        hasChunksSinceKey = false;
+    }
+}

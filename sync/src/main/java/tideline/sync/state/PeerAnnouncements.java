@@ -1,0 +1,168 @@
+package tideline.sync.state;
+
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Link;
+import tideline.sync.link.Session;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.PeerStatus;
+import tideline.sync.wire.UpstreamLag;
+
+/** What one peer has said about itself, and what follows from that for this replica's own state. */
+public final class PeerAnnouncements {
+    /** We promise 5 s. The rest is slack for a state that is read a moment after it is worked out. */
+    private static final long GRACE_MILLIS = 4_500;
+
+    /** A link that is still delivering this long after its last heartbeat left has the next one stuck in a queue. */
+    private static final long QUEUED_MILLIS = 2_500;
+
+    private final Environment env;
+    private final Role role;
+    private final CatchUpDeadlines deadlines = new CatchUpDeadlines();
+    private MapAnnouncement announcement;
+    private long missingFromMap;
+    private long recountMillis;
+    private @Nullable Heartbeat heartbeat;
+    private long heartbeatMillis;
+    private long skewMillis;
+
+    /** When the last heartbeat left, by this replica's clock. */
+    private long sentMillis;
+
+    /** The most that this replica's clock is known to be ahead of the peer's. */
+    private @Nullable Long offsetMillis;
+
+    /** The peer's lack, for as long as this replica shares it. */
+    private @Nullable UpstreamLag sharedLack;
+
+    public PeerAnnouncements(Environment env, Role role, MapAnnouncement first) {
+        this.env = env;
+        this.role = role;
+        this.announcement = first;
+        on(first);
+    }
+
+    public void on(MapAnnouncement latest) {
+        announcement = latest;
+        long nowMillis = env.nowMillis();
+        recountMillis = nowMillis;
+        // It may have queued behind data, but it left before the next heartbeat did.
+        long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Session.HEARTBEAT_MILLIS);
+        boolean vouches = role == Role.DEPOT && !latest.restoring();
+        deadlines.announce(
+                latest.newest(), vouches, nowMillis, latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS);
+    }
+
+    public void on(Heartbeat latest, boolean streaming, TrackedMap readable) {
+        long nowMillis = env.nowMillis();
+        sentMillis = departureOf(latest);
+        if (streaming) {
+            // What a depot has just caught up on is no fresh news, and gets no grace.
+            boolean urgent = heartbeat == null || isBehind();
+            deadlines.announce(latest.logEnd(), sentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
+        }
+        heartbeat = latest;
+        heartbeatMillis = nowMillis;
+        skewMillis = latest.wallMillis() - env.loop().wallMillis();
+        latest.status().lags().stream()
+                .filter(lag -> sharedLack != null || !readable.covers(lag.witness()))
+                .min(Comparator.comparing((UpstreamLag lag) -> readable.covers(lag.witness()))
+                        .thenComparingInt(UpstreamLag::hops))
+                .ifPresent(lag -> sharedLack = lag);
+    }
+
+    public CatchUpDeadlines deadlines() {
+        return deadlines;
+    }
+
+    public MapAnnouncement announcement() {
+        return announcement;
+    }
+
+    /** The earliest of the peer's maps that is not yet readable here. Its latest may be too fresh for others to have. */
+    public ClockMap awaited() {
+        return deadlines.firstUnmetMap().orElse(announcement.newest());
+    }
+
+    /** How many writes of the peer's last map the log lacked, when they were counted within the last heartbeat. */
+    public long missingFromMap() {
+        if (env.nowMillis() >= recountMillis) {
+            recountMillis = env.nowMillis() + Session.HEARTBEAT_MILLIS;
+            missingFromMap = env.causalContext(env.newest()).countMissing(announcement.newest());
+        }
+        return missingFromMap;
+    }
+
+    public @Nullable Heartbeat heartbeat() {
+        return heartbeat;
+    }
+
+    public @Nullable PeerStatus status() {
+        return heartbeat == null ? null : heartbeat.status();
+    }
+
+    public long skewMillis() {
+        return skewMillis;
+    }
+
+    /** The peer's own clock, as well as it can be told from its last heartbeat; never later than the truth. */
+    public long echoMillis() {
+        return heartbeat == null ? Long.MAX_VALUE : heartbeat.sentMillis() + env.nowMillis() - heartbeatMillis;
+    }
+
+    /** When this peer stops the replica from being current, unless more arrives. */
+    long dueMillis(boolean streaming, long heardMillis) {
+        if (heartbeat == null || (streaming && isBehind())) {
+            return Long.MIN_VALUE;
+        }
+        return Math.min(deadlines.dueMillis(), queuedDueMillis(heardMillis));
+    }
+
+    /** The depot's backlog that this replica is owed through this peer, if there is one. */
+    public @Nullable UpstreamLag lack(boolean streaming, long heardMillis) {
+        long nowMillis = env.nowMillis();
+        if (!streaming || (!isBehind() && deadlines.positionsDueMillis() > nowMillis)) {
+            sharedLack = null;
+        }
+        if (role == Role.DEPOT && deadlines.overdueWrite(nowMillis) instanceof Tag witness) {
+            return new UpstreamLag(witness, 1);
+        }
+        if (role == Role.DEPOT && streaming && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis) {
+            return new UpstreamLag(UpstreamLag.UNNAMED, 1);
+        }
+        return sharedLack == null || sharedLack.hops() == UpstreamLag.MAX_HOPS
+                ? null
+                : new UpstreamLag(sharedLack.witness(), sharedLack.hops() + 1);
+    }
+
+    /** What a queued heartbeat announces is unknown, so it must be taken to be something. */
+    private long queuedDueMillis(long heardMillis) {
+        return heardMillis - sentMillis >= QUEUED_MILLIS ? sentMillis + GRACE_MILLIS : CatchUpDeadlines.NEVER;
+    }
+
+    /** An echo errs early by however long it queued on the way out, so the best one counts, fading for drift. */
+    private long departureOf(Heartbeat latest) {
+        long nowMillis = env.nowMillis();
+        if (latest.echoMillis() <= nowMillis) {
+            long offset = latest.echoMillis() - latest.sentMillis();
+            offsetMillis = offsetMillis == null ? offset : Math.max(offset, offsetMillis - 1);
+        }
+        return offsetMillis == null
+                ? nowMillis
+                : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - Link.SILENCE_MILLIS, nowMillis);
+    }
+
+    /** Whether the peer is a depot that is restoring, or lacks a third depot's backlog. */
+    private boolean isBehind() {
+        return role == Role.DEPOT
+                && status() instanceof PeerStatus status
+                && (status.state() == ReplicaState.RESTORING || !status.lags().isEmpty());
+    }
+}

@@ -1,0 +1,157 @@
+package tideline.sync.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.commit.Salvager;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Link;
+import tideline.sync.link.Session;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.MetadataSaver;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.topology.Dialler;
+import tideline.sync.wire.Message.PeerStatus;
+
+/**
+ * Works out the replica's {@link ReplicaState}. What it publishes is not a state but deadlines, so a reader on any thread gets
+ * the truth for the moment of asking, even if the loop has been stopped since.
+ */
+public final class ReplicaStateTracker {
+    /** No chain of depots is longer, so by this radius every reachable depot has been counted. */
+    private static final int WHOLE_FLEET_RADIUS = 64;
+
+    /** What the replica tells all its peers. */
+    public record Report(ReplicaState state, boolean cutOff, int newFleetRadius) {}
+
+    private record Deadlines(boolean restoring, long offlineMillis, long behindMillis) {
+        ReplicaState at(long nowMillis) {
+            if (restoring) {
+                return ReplicaState.RESTORING;
+            }
+            if (nowMillis >= offlineMillis) {
+                return ReplicaState.OFFLINE;
+            }
+            return nowMillis >= behindMillis ? ReplicaState.CATCHING_UP : ReplicaState.CURRENT;
+        }
+    }
+
+    private final Environment env;
+    private final FleetMembership fleet;
+    private final Salvager salvager;
+    private volatile Deadlines deadlines;
+    private boolean needsRestoring;
+    private @Nullable ReplicaState reported;
+    private int newFleetRadius;
+    private @Nullable Long currentAsOfMillis;
+
+    public ReplicaStateTracker(Environment env, FleetMembership fleet, Salvager salvager, boolean restoring) {
+        this.env = env;
+        this.fleet = fleet;
+        this.salvager = salvager;
+        boolean alone = env.settings().peers().isEmpty();
+        needsRestoring = restoring && !(isSoleDepot() && salvager.isComplete());
+        deadlines = new Deadlines(
+                needsRestoring || salvager.isPending(),
+                alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE,
+                CatchUpDeadlines.NEVER);
+        if (isSoleDepot()) {
+            fleet.found();
+        }
+    }
+
+    /** From any thread. */
+    public ReplicaState state() {
+        return deadlines.at(env.nowMillis());
+    }
+
+    /** What the memo should say. The state follows once it does, so that a crash cannot take the state back. */
+    public boolean needsRestoring() {
+        return needsRestoring;
+    }
+
+    /** Whether it has yet to catch up from a depot, and may hope to. */
+    public boolean awaitsDepot() {
+        return needsRestoring && !isSoleDepot();
+    }
+
+    public @Nullable Long currentAsOfMillis() {
+        return currentAsOfMillis;
+    }
+
+    public boolean isRestoring() {
+        return deadlines.restoring();
+    }
+
+    public void onOldDisk(String peer, Dialler dialler) {
+        env.report(new ReplicaEvent.OldDisk(peer));
+        needsRestoring |= dialler.hasPeers() || !env.isDepot();
+    }
+
+    public Report report() {
+        return new Report(state(), env.nowMillis() >= deadlines.offlineMillis(), newFleetRadius);
+    }
+
+    /** @param sessions all but those with neighbours, whose word says nothing about the fleet */
+    public void publish(List<Session> sessions, Dialler dialler, MetadataSaver memo) {
+        long nowMillis = env.nowMillis();
+        long offlineMillis = dialler.hasPeers() ? Long.MIN_VALUE : CatchUpDeadlines.NEVER;
+        long behindMillis = CatchUpDeadlines.NEVER;
+        long metMillis = Long.MIN_VALUE;
+        boolean vouched = false;
+        for (Session session : sessions) {
+            behindMillis = Math.min(
+                    behindMillis,
+                    session.heard()
+                            .dueMillis(
+                                    session.isJudgedAsStreaming(),
+                                    session.link().heardMillis()));
+            if (session.isDepot()) {
+                offlineMillis = Math.max(offlineMillis, session.link().heardMillis() + Link.SILENCE_MILLIS);
+                metMillis = Math.max(metMillis, session.heard().deadlines().metMillis());
+                vouched |= session.heard().deadlines().hasVouched();
+            }
+        }
+        // A depot that knows of writes which it has lost knows that the fleet is not new. A train may bring them back.
+        boolean mayBeNewFleet = isRestoring() && env.isDepot() && salvager.isComplete();
+        newFleetRadius = mayBeNewFleet && dialler.hasHeardFromAll() ? radiusAmong(sessions) : 0;
+        if (needsRestoring && mayBeNewFleet && (isSoleDepot() || newFleetRadius == WHOLE_FLEET_RADIUS)) {
+            fleet.found();
+            needsRestoring = false;
+        }
+        needsRestoring &= !(vouched
+                && sessions.stream()
+                        .allMatch(session -> session.heard().deadlines().dueMillis() > nowMillis));
+        boolean restoring = needsRestoring || salvager.isPending() || (isRestoring() && memo.stillSaysRestoring());
+        deadlines = new Deadlines(restoring, offlineMillis, behindMillis);
+
+        ReplicaState state = deadlines.at(nowMillis);
+        if (state == ReplicaState.CURRENT) {
+            currentAsOfMillis = env.loop().wallMillis() - (metMillis == Long.MIN_VALUE ? 0 : nowMillis - metMillis);
+        }
+        if (state != reported) {
+            reported = state;
+            env.report(new ReplicaEvent.StateChanged(state));
+            env.changed();
+        }
+    }
+
+    private boolean isSoleDepot() {
+        return env.isDepot() && env.settings().peers().isEmpty();
+    }
+
+    /** One more than the least of its neighbours', and 0 if any of them has something to restore from. */
+    private static int radiusAmong(List<Session> sessions) {
+        int radius = WHOLE_FLEET_RADIUS;
+        for (Session session : sessions) {
+            if (session.isDepot()) {
+                if (!(session.heard().status() instanceof PeerStatus status)
+                        || status.state() != ReplicaState.RESTORING) {
+                    return 0;
+                }
+                radius = Math.min(radius, status.newFleetRadius() + 1);
+            }
+        }
+        return radius;
+    }
+}

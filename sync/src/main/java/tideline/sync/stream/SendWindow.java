@@ -1,0 +1,78 @@
+package tideline.sync.stream;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import tideline.base.bytes.MalformedException;
+
+/**
+ * Flow control: how many bytes of a stream may be unconfirmed. The window grows each round trip while confirmations
+ * are prompt and shrinks when they are late, so a fast link fills, and on a slow one a heartbeat is never far behind.
+ *
+ * @param <T> what the sender wants to be reminded of when a message is confirmed
+ */
+public final class SendWindow<T> {
+    /** A sender starts no message once this much is unconfirmed, and a receiver holds it to that. */
+    public static final int MAX_BYTES = 16 << 20;
+
+    /** Charged for each message, so that empty ones are bounded too. */
+    public static final int MESSAGE_BYTES = 64;
+
+    private static final long PROMPT_MILLIS = 1_000;
+
+    private record Sent<T>(long bytes, long atMillis, T note) {}
+
+    private final long minBytes;
+    private final Deque<Sent<T>> unconfirmed = new ArrayDeque<>();
+    private long limitBytes;
+    private long unconfirmedBytes;
+    private long confirmedMessages;
+    private long confirmedBytes;
+    private boolean open;
+
+    public SendWindow(long minBytes) {
+        this.minBytes = minBytes;
+        this.limitBytes = 4 * minBytes;
+    }
+
+    /** Whether the receiver has accepted the verdict. */
+    public boolean isOpen() {
+        return open;
+    }
+
+    public boolean hasRoom() {
+        // One message may fill the window. If it counted, the link would stand idle while it was being confirmed.
+        long behindOldest = unconfirmed.isEmpty()
+                ? 0
+                : unconfirmedBytes - unconfirmed.element().bytes();
+        return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES;
+    }
+
+    public long confirmedBytes() {
+        return confirmedBytes;
+    }
+
+    public boolean isEmpty() {
+        return unconfirmed.isEmpty();
+    }
+
+    public void sent(long payloadBytes, long nowMillis, T note) {
+        unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, nowMillis, note));
+        unconfirmedBytes += payloadBytes + MESSAGE_BYTES;
+    }
+
+    public void confirm(long messages, long nowMillis, Consumer<T> each) {
+        MalformedException.unless(messages <= confirmedMessages + unconfirmed.size(), "confirms what was never sent");
+        open = true;
+        for (; confirmedMessages < messages; confirmedMessages++) {
+            Sent<T> sent = unconfirmed.remove();
+            // Doubling right up to the mark would overshoot it twofold, and all of that is lost if the receiver is.
+            long spareMillis = PROMPT_MILLIS - (nowMillis - sent.atMillis());
+            long growth = spareMillis > 0 ? sent.bytes() * spareMillis / PROMPT_MILLIS : -sent.bytes() / 2;
+            limitBytes = Math.clamp(limitBytes + growth, minBytes, MAX_BYTES);
+            unconfirmedBytes -= sent.bytes();
+            confirmedBytes += sent.bytes();
+            each.accept(sent.note());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package tideline.sync.topology;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Link;
+import tideline.sync.link.Session;
+import tideline.sync.model.CatchUpMethod;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message.Queued;
+import tideline.sync.wire.Message.WaitQuoted;
+import tideline.sync.wire.Message.WaitWanted;
+
+/**
+ * Takes a train that is waiting in its depot's queue to another depot, if that would serve it clearly sooner. The train
+ * keeps its link and its place while it asks, so a depot that is out of reach costs it nothing. It asks only when its
+ * depot invites it to, which is one train at a time, and it moves at most once a minute.
+ */
+final class DepotSwitch {
+    private static final long ENQUIRY_MILLIS = 5_000;
+    private static final long STAY_MILLIS = 60_000;
+    private static final double MOST_SHARE_OF_WAIT = 0.9;
+
+    private final Environment env;
+    private final Dialler dialler;
+    private final Function<String, Link> dial;
+    private final List<Link> enquiries = new ArrayList<>();
+    private @Nullable Session waitingAt;
+    private long stayUntilMillis = Long.MIN_VALUE;
+
+    DepotSwitch(Environment env, Dialler dialler, Function<String, Link> dial) {
+        this.env = env;
+        this.dialler = dialler;
+        this.dial = dial;
+    }
+
+    void lookBeyond(Session depot) {
+        if (env.nowMillis() >= stayUntilMillis && enquiries.isEmpty()) {
+            waitingAt = depot;
+            env.settings().peers().stream()
+                    .filter(address -> !address.equals(depot.link().address()))
+                    .forEach(address -> enquiries.add(dial.apply(address)));
+        }
+    }
+
+    void onGreeted(Link link) {
+        if (enquiries.contains(link) && link.canTake(WaitWanted.class) && waitingAt instanceof Session depot) {
+            link.send(new WaitWanted(env.newest(), depot.heard().awaited()));
+        }
+    }
+
+    void on(Link link, WaitQuoted quote) {
+        if (enquiries.contains(link) && waitingAt instanceof Session depot && isSooner(quote, depot)) {
+            stayUntilMillis = env.nowMillis() + STAY_MILLIS;
+            env.report(new ReplicaEvent.SentOn(depot.link().name(), link.name()));
+            enquiries.remove(link);
+            List.copyOf(enquiries).forEach(other -> other.drop("another depot has room"));
+            dialler.adopt(link);
+        } else {
+            link.drop("it would be no sooner");
+        }
+    }
+
+    /** The old link ends only now, so that the train is never offline. */
+    void onUp(Session session) {
+        if (waitingAt instanceof Session depot && session.isDepot()) {
+            depot.link().drop(session.link().name() + " can serve this train sooner");
+        }
+    }
+
+    void onClosed(Link link) {
+        enquiries.remove(link);
+        waitingAt = waitingAt != null && waitingAt.link().equals(link) ? null : waitingAt;
+    }
+
+    void tick() {
+        List.copyOf(enquiries).stream()
+                .filter(link -> link.ageMillis() >= ENQUIRY_MILLIS)
+                .forEach(link -> link.drop("it did not say how long the wait is"));
+    }
+
+    /** No wait is so long that a snapshot is better than a delta. */
+    private static boolean isSooner(WaitQuoted quote, Session depot) {
+        return depot.inbound().queued() instanceof Queued queued
+                && quote.waitMillis() + Queued.LEAST_GAIN_MILLIS < MOST_SHARE_OF_WAIT * queued.startsInMillis()
+                && (!quote.needsSnapshot() || depot.inbound().method() == CatchUpMethod.SNAPSHOT);
+    }
+}

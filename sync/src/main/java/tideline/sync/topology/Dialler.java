@@ -1,0 +1,228 @@
+package tideline.sync.topology;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Link;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Message.Hello;
+
+/**
+ * Keeps a depot linked to all its peers, and a train to the best one that answers. A second keeps a train linked to
+ * all its neighbours.
+ *
+ * <p>A tunnel swallows attempts rather than failing them, so a new one starts about every second without waiting for
+ * the last. The time from signal to first block then does not depend on any time-out.
+ */
+public final class Dialler {
+    private static final long MIN_RETRY_MILLIS = 500;
+    private static final long MAX_RETRY_MILLIS = 1_000;
+    private static final long SHUN_MILLIS = 5_000;
+
+    /** How long an attempt that is being answered, if slowly, holds off the next. */
+    private static final long PATIENCE_MILLIS = 4_000;
+
+    /** How long a train that has an answer waits for one from a depot that it prefers. */
+    private static final long PREFERENCE_MILLIS = 500;
+
+    private static final class Route {
+        final String address;
+        final List<Link> attempts = new ArrayList<>();
+
+        @Nullable
+        String name;
+
+        @Nullable
+        String lastFailure;
+
+        long nextDialMillis;
+        long shunnedUntilMillis = Long.MIN_VALUE;
+
+        Route(String address, long nextDialMillis) {
+            this.address = address;
+            this.nextDialMillis = nextDialMillis;
+        }
+    }
+
+    private final Environment env;
+    private final LinkManager links;
+    private final boolean dialsNeighbours;
+    private final boolean keepsAll;
+    private final List<Route> routes = new ArrayList<>();
+    private long holdUntilMillis = Long.MIN_VALUE;
+    private boolean holding;
+
+    private Dialler(Environment env, LinkManager links, boolean dialsNeighbours) {
+        this.env = env;
+        this.links = links;
+        this.dialsNeighbours = dialsNeighbours;
+        keepsAll = dialsNeighbours || env.isDepot();
+    }
+
+    static Dialler ofPeers(Environment env, LinkManager links) {
+        Dialler dialler = new Dialler(env, links, false);
+        dialler.use(env.settings().peers());
+        dialler.startOver();
+        return dialler;
+    }
+
+    static Dialler ofNeighbours(Environment env, LinkManager links) {
+        return new Dialler(env, links, true);
+    }
+
+    /** From now on dials these addresses and no others. Links that are up stay up. */
+    void use(List<String> addresses) {
+        List<Route> unwanted = routes.stream()
+                .filter(route -> !addresses.contains(route.address))
+                .toList();
+        unwanted.forEach(Dialler::giveUp);
+        routes.removeAll(unwanted);
+        for (String address : addresses) {
+            if (routes.stream().noneMatch(route -> route.address.equals(address))) {
+                routes.add(new Route(address, env.nowMillis()));
+            }
+        }
+    }
+
+    /** Whether any peer is configured, other than this replica itself. */
+    public boolean hasPeers() {
+        return routes.stream().anyMatch(route -> !isSelf(route));
+    }
+
+    public boolean hasHeardFromAll() {
+        return routes.stream().allMatch(route -> isSelf(route) || (route.name != null && links.isUp(route.name)));
+    }
+
+    /** Goes on with a link that was dialled elsewhere, and has been greeted. */
+    void adopt(Link link) {
+        routes.stream()
+                .filter(route -> route.address.equals(link.address()))
+                .forEach(route -> route.attempts.add(link));
+        onGreeted(link);
+        link.proceed();
+    }
+
+    List<ReplicaStatus.Link> describeUnlinked() {
+        return routes.stream()
+                .filter(route -> !isSelf(route) && (route.name == null || !links.isUp(route.name)))
+                .map(route -> ReplicaStatus.Link.down(route.name == null ? route.address : route.name, whyDown(route)))
+                .toList();
+    }
+
+    void pump() {
+        long nowMillis = env.nowMillis();
+        for (Route route : routes) {
+            if (isSatisfied(route)) {
+                giveUp(route);
+            } else if (greeted(route) instanceof Link link) {
+                choose(route, link);
+            } else if (nowMillis >= route.nextDialMillis && !isBeingAnswered(route)) {
+                dial(route);
+            }
+        }
+    }
+
+    void onGreeted(Link link) {
+        routes.stream().filter(route -> route.attempts.contains(link)).forEach(route -> route.name = link.name());
+    }
+
+    void onClosed(Link link, String reason) {
+        for (Route route : routes) {
+            if (route.attempts.remove(link)) {
+                route.lastFailure = reason;
+            }
+        }
+        if (link.session() != null && !keepsAll) {
+            startOver();
+        }
+    }
+
+    void shun(Link link) {
+        for (Route route : routes) {
+            if (route.attempts.contains(link)) {
+                route.shunnedUntilMillis = env.nowMillis() + SHUN_MILLIS;
+                route.nextDialMillis = route.shunnedUntilMillis;
+            }
+        }
+    }
+
+    /** A train gives each depot a head start on the next, so that normally only the first is troubled. */
+    private void startOver() {
+        holding = false;
+        long atMillis = env.nowMillis();
+        for (Route route : routes) {
+            // Not sooner than it was due anyway, or a link that keeps breaking at once would be redialled in a spin.
+            long earliest = route.name == null ? atMillis : Math.max(atMillis, route.nextDialMillis);
+            route.nextDialMillis = Math.max(earliest, route.shunnedUntilMillis);
+            atMillis += keepsAll || route.shunnedUntilMillis > atMillis ? 0 : PREFERENCE_MILLIS;
+        }
+    }
+
+    private void choose(Route route, Link link) {
+        List<Route> preferred = keepsAll ? List.of() : routes.subList(0, routes.indexOf(route));
+        long nowMillis = env.nowMillis();
+        if (!holding && !preferred.isEmpty()) {
+            holding = true;
+            holdUntilMillis = nowMillis + PREFERENCE_MILLIS;
+            preferred.stream()
+                    .filter(better -> nowMillis >= better.shunnedUntilMillis && !isBeingAnswered(better))
+                    .forEach(this::dial);
+            env.loop().schedule(PREFERENCE_MILLIS, env::changed);
+        }
+        boolean hopeful = preferred.stream()
+                .anyMatch(better ->
+                        isBeingAnswered(better) || (nowMillis < holdUntilMillis && !better.attempts.isEmpty()));
+        if (!hopeful) {
+            holding = false;
+            link.proceed();
+        }
+    }
+
+    private void dial(Route route) {
+        long delayMillis = env.host().random().nextLong(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+        route.nextDialMillis = env.nowMillis() + delayMillis;
+        env.loop().schedule(delayMillis, env::changed);
+        route.attempts.add(links.dial(route.address, dialsNeighbours));
+    }
+
+    private boolean isSatisfied(Route route) {
+        if (isSelf(route)) {
+            return true;
+        }
+        if (!keepsAll) {
+            return links.anyChosen(hello -> hello.role() == Role.DEPOT);
+        }
+        // A peer that has restarted answers as a new instance, while the link to the old one is still timing out.
+        Hello answer = greeted(route) instanceof Link link ? link.hello() : null;
+        return links.anyChosen(
+                hello -> hello.name().equals(route.name) && (answer == null || answer.instance() == hello.instance()));
+    }
+
+    /** A train that has a link dials no other depot, so how its last attempt ended says nothing about that depot now. */
+    private @Nullable String whyDown(Route route) {
+        return !keepsAll && isSatisfied(route) ? "not needed while another depot is linked" : route.lastFailure;
+    }
+
+    private boolean isSelf(Route route) {
+        return env.name().equals(route.name);
+    }
+
+    private static void giveUp(Route route) {
+        List.copyOf(route.attempts).stream()
+                .filter(link -> !link.hasProceeded())
+                .forEach(link -> link.drop("not needed"));
+    }
+
+    private static boolean isBeingAnswered(Route route) {
+        return route.attempts.stream().anyMatch(link -> link.isAnswered() && link.ageMillis() < PATIENCE_MILLIS);
+    }
+
+    private static @Nullable Link greeted(Route route) {
+        return route.attempts.stream()
+                .filter(link -> link.hello() != null && !link.hasProceeded())
+                .findFirst()
+                .orElse(null);
+    }
+}

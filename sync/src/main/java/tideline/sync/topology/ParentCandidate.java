@@ -1,0 +1,95 @@
+package tideline.sync.topology;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tideline.sync.link.Session;
+import tideline.sync.wire.Message.TreePlace;
+import tideline.sync.wire.Upstream;
+
+/** A neighbour that this train could follow, with what it last said of itself. */
+record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
+    /**
+     * Leaves out any whose path would close a loop, or runs through a train that has fallen silent. The neighbour may
+     * be about to notice that silence itself.
+     */
+    static List<ParentCandidate> among(List<Session> sessions, String self) {
+        Set<String> answering = new HashSet<>();
+        Set<String> unusable = new HashSet<>();
+        sessions.forEach(session -> (DepotTree.answers(session) ? answering : unusable)
+                .add(session.link().name()));
+        // A train that has restarted has a new link beside its silent one.
+        unusable.removeAll(answering);
+        unusable.add(self);
+
+        List<ParentCandidate> candidates = new ArrayList<>();
+        for (Session session : sessions) {
+            if (session.neighbouring().peerPlace() instanceof TreePlace place
+                    && place.offered() instanceof Upstream upstream
+                    && DepotTree.answers(session)
+                    && session.allowsDeltas()
+                    && upstream.path().size() < Upstream.LONGEST_PATH
+                    && upstream.path().stream().noneMatch(unusable::contains)) {
+                candidates.add(new ParentCandidate(session, place, upstream));
+            }
+        }
+        return candidates;
+    }
+
+    /** The best tree, and in that the shallowest place with room. Equals are ordered differently for each train. */
+    static Comparator<ParentCandidate> preferenceOf(String self) {
+        return Comparator.comparing(ParentCandidate::upstream, Upstream.RANK)
+                .thenComparing(candidate -> !candidate.place().hasRoom())
+                .thenComparingInt(candidate -> candidate.upstream().path().size())
+                .thenComparingInt(candidate -> Integer.reverse(candidate.name().hashCode() ^ self.hashCode()));
+    }
+
+    String name() {
+        return session.link().name();
+    }
+
+    boolean hasTakenOn(String child) {
+        return place.children().contains(child);
+    }
+
+    /** Whether more than a live stream's worth is on its way down, to the root or on this link. */
+    boolean hasDownloadAhead(long liveWrites) {
+        return upstream.backlog() > 0 || session.inbound().missingWrites() > liveWrites;
+    }
+
+    /** Likewise on its way up. */
+    boolean hasUploadAhead(long liveWrites) {
+        return upstream.uploading() || session.outbound().missingWrites() > liveWrites;
+    }
+
+    /**
+     * Whether this child should try its own link if it is getting on slowly. A backlog on the link between the two is
+     * its own affair. For one at the root, the first child tries on behalf of the whole tree.
+     */
+    boolean mayBeBottleneckOf(String child, long liveWrites) {
+        boolean isFirstChildOfRoot =
+                upstream.path().size() == 1 && place.children().indexOf(child) == 0;
+        return session.backlogWrites() > liveWrites
+                || (isFirstChildOfRoot && (upstream.backlog() > 0 || upstream.uploading()));
+    }
+
+    /**
+     * Whether a child of the other should move here. The first neighbour to answer is seldom the best parent, but depth
+     * matters only to a backlog. A fetcher's followers stay with it, however it ranks, whereas trees with no depot must
+     * join up wherever they touch.
+     */
+    boolean isBetterThan(ParentCandidate other, String child) {
+        if (!upstream.root().equals(other.upstream.root())) {
+            return !other.upstream.reachesDepot() && upstream.outranks(other.upstream);
+        }
+        boolean isCrowdedOut = other.place.children().size() == TreePlace.FAN_OUT && !other.hasTakenOn(child);
+        boolean hasBacklog = upstream.reachesDepot() && upstream.backlog() > 0;
+        return place.hasRoom()
+                && (isCrowdedOut
+                        || (hasBacklog
+                                && upstream.path().size()
+                                        < other.upstream.path().size()));
+    }
+}

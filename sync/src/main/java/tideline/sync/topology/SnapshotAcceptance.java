@@ -1,0 +1,65 @@
+package tideline.sync.topology;
+
+import java.util.List;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+import tideline.sync.metadata.KnownDepots;
+
+/**
+ * Decides whether a depot takes a snapshot that a peer offers. An install raises its cutoff, which forces a snapshot on
+ * each of its trains in turn, so it first tries every hope of a delta.
+ */
+final class SnapshotAcceptance {
+    /** A train can bring news from one depot a moment sooner than the links between depots do. */
+    private static final long TRAIN_LEAD_MILLIS = 5_000;
+
+    private final Environment env;
+    private final Dialler dialler;
+    private final KnownDepots depots;
+    private final long startedMillis;
+    private long firstUpMillis;
+
+    SnapshotAcceptance(Environment env, Dialler dialler, KnownDepots depots) {
+        this.env = env;
+        this.dialler = dialler;
+        this.depots = depots;
+        startedMillis = env.nowMillis();
+    }
+
+    /** @param before the sessions that were up already */
+    void onLinkUp(List<Session> before) {
+        firstUpMillis = before.stream().anyMatch(Session::isDepot) ? firstUpMillis : env.nowMillis();
+    }
+
+    /** @param offeredMillis since when this peer has had nothing but a snapshot to offer */
+    boolean accepts(Session offering, long offeredMillis, List<Session> sessions, boolean restoring) {
+        if (!env.isDepot()) {
+            return true;
+        }
+        long nowMillis = env.nowMillis();
+        List<Session> fellows = sessions.stream()
+                .filter(other -> other != offering && other.isDepot())
+                .toList();
+        if (!offering.isDepot() && !restoring) {
+            boolean mayBeOnItsWay = !fellows.isEmpty() && nowMillis - offeredMillis < TRAIN_LEAD_MILLIS;
+            if (mayBeOnItsWay || awaitsAFellow()) {
+                return false;
+            }
+        }
+        boolean othersMayYetAnswer = !dialler.hasHeardFromAll() && nowMillis - firstUpMillis < DepotTree.GRAFT_MILLIS;
+        return !othersMayYetAnswer
+                && fellows.stream()
+                        .filter(other -> !offering.isDepot()
+                                || !other.heard().announcement().needsSnapshot())
+                        .noneMatch(other -> other.heard().deadlines().overdueWrite(nowMillis) != null);
+    }
+
+    /**
+     * A train that had a compacted transfer at a depot beyond a partition can pass those writes on only as a snapshot.
+     * That depot will give them as a delta, if it is back while its log still has them.
+     */
+    private boolean awaitsAFellow() {
+        long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();
+        return depots.isAnyAbsent() || (!dialler.hasHeardFromAll() && startedMillis > sinceMillis);
+    }
+}

@@ -1,0 +1,25 @@
+package tideline.sync.uplink;
+
+import tideline.sync.wire.Peer;
+
+/** A stream that has a backlog to send, as the {@link UplinkScheduler} sees it. */
+public interface BacklogSender {
+    Peer peer();
+
+    long stream();
+
+    /** By the stream's own messages, which is all that a peer of version 2 tells. */
+    long confirmedBytes();
+
+    /** Roughly. */
+    long bytesLeft();
+
+    /** Whether it goes before every train's catch-up: it is for a depot, or is a live stream that has fallen behind. */
+    boolean isUrgent();
+
+    /** Whether it is reading a message that it was let send. */
+    boolean isReading();
+
+    /** Sends more, if it may. */
+    void pump();
+}

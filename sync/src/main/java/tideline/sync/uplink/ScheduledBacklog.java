@@ -1,0 +1,161 @@
+package tideline.sync.uplink;
+
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.wire.Message.Arrived;
+import tideline.sync.wire.Message.Queued;
+
+/** One {@link BacklogSender}'s place in the schedule, and how fast its bytes have lately arrived. */
+final class ScheduledBacklog {
+    /** Once it is this old it ranks as if it were half its size, and as a third when it is twice as old. */
+    private static final double AGEING_MILLIS = 10_000;
+
+    /** With this share of the best rate it counts as a whole transfer, since a crowded link holds it down that far. */
+    private static final double WHOLE_FROM = 0.25;
+
+    /** From one period to the next, at least, so that a moment's stall does not let others in. */
+    private static final double WEIGHT_KEPT = 0.6;
+
+    /** Long enough for a peer's measure of its link to rise to a new rate. */
+    private static final long REMEASURING_MILLIS = 5_000;
+
+    final BacklogSender sender;
+
+    /** When its peer began to catch up, which may have been on an earlier stream or link. */
+    final long sinceMillis;
+
+    private boolean running;
+    private boolean ranWholePeriod;
+    private boolean wasHeldBack;
+    private long countedBytes;
+    private double bytesPerSecond;
+    private double weight = 1;
+    private long millisUntilRemeasured;
+
+    /** From 1, or 0 while it is running. */
+    private int place;
+
+    private long startsInMillis;
+    private long invitedMillis = Long.MIN_VALUE;
+
+    ScheduledBacklog(BacklogSender sender, long sinceMillis) {
+        this.sender = sender;
+        this.sinceMillis = sinceMillis;
+        countedBytes = deliveredBytes();
+    }
+
+    /**
+     * The lowest goes first.
+     *
+     * @param mostBytes any size above this counts as this
+     */
+    double rank(long nowMillis, double mostBytes) {
+        // A train that fetches for its neighbours makes them all current with the same bytes.
+        double bytesATrain = Math.min((double) sender.bytesLeft(), mostBytes)
+                / (1 + sender.peer().followers());
+        return bytesATrain / (1 + (nowMillis - sinceMillis) / AGEING_MILLIS);
+    }
+
+    boolean isUrgent() {
+        return sender.isUrgent();
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    void run(boolean runs) {
+        if (running && !runs) {
+            millisUntilRemeasured = REMEASURING_MILLIS;
+        }
+        running = runs;
+        ranWholePeriod &= runs;
+    }
+
+    /** Ends a period of measurement. */
+    void measure(long periodMillis) {
+        long before = countedBytes;
+        countedBytes = deliveredBytes();
+        bytesPerSecond = (countedBytes - before) * 1000.0 / periodMillis;
+        millisUntilRemeasured -= ranWholePeriod ? periodMillis : 0;
+    }
+
+    /** A peer measures only while bytes arrive. So after a wait it still reports the share that it had before that. */
+    boolean hasFreshRate() {
+        return running && millisUntilRemeasured <= 0;
+    }
+
+    boolean ranWholePeriod() {
+        return ranWholePeriod;
+    }
+
+    void beginPeriod() {
+        ranWholePeriod = isRunning();
+        wasHeldBack = false;
+    }
+
+    /** It has had to wait for the stated rate, so this period says nothing of how slow its own link is. */
+    void noteHeldBack() {
+        wasHeldBack = true;
+    }
+
+    double bytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    /** The share of a whole transfer that it fills: little if its link is slow, or its peer has stalled. */
+    double weight() {
+        return weight;
+    }
+
+    void weighAgainst(double bestBytesPerSecond) {
+        double least = wasHeldBack || sender.isReading() ? weight : WEIGHT_KEPT * weight;
+        weight = Math.clamp(bytesPerSecond / Math.max(1, WHOLE_FROM * bestBytesPerSecond), least, 1);
+    }
+
+    /** How much of the link's time it will take before there is room for one behind it, in bytes. */
+    double bytesInTheWay() {
+        // Several run at once, and the first to finish makes room. By then the others are about half done.
+        return weight * sender.bytesLeft() * (running && !isUrgent() ? 0.5 : 1);
+    }
+
+    ReplicaStatus.Backlog describe() {
+        return new ReplicaStatus.Backlog(
+                sender.peer().name(),
+                sender.bytesLeft(),
+                (long) bytesPerSecond,
+                place == 0 ? null : place,
+                place == 0 ? null : startsInMillis / 1000);
+    }
+
+    long startsInMillis() {
+        return startsInMillis;
+    }
+
+    long invitedMillis() {
+        return invitedMillis;
+    }
+
+    void setPlace(int newPlace, long newStartsInMillis) {
+        boolean isNews = newPlace != place || newStartsInMillis / 1000 != startsInMillis / 1000;
+        place = newPlace;
+        startsInMillis = newStartsInMillis;
+        if (isNews) {
+            tell(false);
+        }
+    }
+
+    void inviteToLookElsewhere(long nowMillis) {
+        invitedMillis = nowMillis;
+        tell(true);
+    }
+
+    private long deliveredBytes() {
+        return sender.peer().canTake(Arrived.class) ? sender.peer().arrivedBytes() : sender.confirmedBytes();
+    }
+
+    private void tell(boolean mayLookElsewhere) {
+        if (sender.peer().canTake(Queued.class)) {
+            sender.peer().send(new Queued(sender.stream(), place, startsInMillis, mayLookElsewhere));
+        }
+    }
+}

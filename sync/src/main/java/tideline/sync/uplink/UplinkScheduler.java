@@ -1,0 +1,190 @@
+package tideline.sync.uplink;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Environment;
+import tideline.sync.model.LinkCounters;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.wire.Message.Queued;
+import tideline.sync.wire.Peer;
+
+/**
+ * Decides which backlogs a depot sends now. The queue of a full link is in a router, where a heartbeat cannot overtake,
+ * and backlogs that share a link all finish late. So it runs just enough of them to fill the link, and holds the others
+ * back. Those with the fewest bytes left go first, and age raises a backlog's place.
+ *
+ * <p>Heartbeats, confirmations and live streams that keep up never come here. Those that fall behind, and streams to
+ * other depots, are <em>urgent</em>: they always run. A train holds nothing back, since it may upload the only copy.
+ */
+public final class UplinkScheduler {
+    /** Each holds a message or two in memory. */
+    private static final int MOST_RUNNING = 128;
+
+    /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
+    private static final long AGE_KEPT_MILLIS = 30_000;
+
+    private record Interrupted(long sinceMillis, long leftMillis) {}
+
+    private final Environment env;
+    private final @Nullable TokenBucket statedRate;
+    private final LinkMeter link;
+    private final Map<BacklogSender, ScheduledBacklog> bySender = new HashMap<>();
+    private final Map<String, Interrupted> interrupted = new HashMap<>();
+
+    /** In order of rank. Replaced and never changed, since a sender may leave while they are being visited. */
+    private List<ScheduledBacklog> ranked = List.of();
+
+    private boolean awaitsTokens;
+
+    public UplinkScheduler(Environment env, LinkCounters counters) {
+        this.env = env;
+        link = new LinkMeter(() -> counters.bytesSent, env.nowMillis());
+        long stated = env.tuning().uplinkBytesPerSecond();
+        statedRate = stated == 0 ? null : new TokenBucket(stated, () -> counters.bytesSent, env.nowMillis());
+    }
+
+    /** Whether the sender may read and send one more message of its backlog. If not, it is pumped when it may. */
+    public boolean admits(BacklogSender sender) {
+        if (!env.isDepot()) {
+            return true;
+        }
+        ScheduledBacklog backlog = bySender.get(sender);
+        if (backlog == null) {
+            Interrupted earlier = interrupted.remove(sender.peer().name());
+            backlog = new ScheduledBacklog(sender, earlier == null ? env.nowMillis() : earlier.sinceMillis());
+            bySender.put(sender, backlog);
+            link.onJoined(backlog);
+            List<ScheduledBacklog> more = new ArrayList<>(ranked);
+            more.add(backlog);
+            choose(more);
+        }
+        if (backlog.isRunning() && !hasTokens()) {
+            backlog.noteHeldBack();
+            return false;
+        }
+        return backlog.isRunning();
+    }
+
+    public boolean isQueued(BacklogSender sender) {
+        return bySender.get(sender) instanceof ScheduledBacklog backlog && (!backlog.isRunning() || awaitsTokens);
+    }
+
+    /** All of the sender's backlog, if it had one, is on its way. */
+    public void finish(BacklogSender sender) {
+        if (bySender.remove(sender) instanceof ScheduledBacklog backlog) {
+            link.onLeft(backlog);
+            backlog.run(false);
+            backlog.setPlace(0, 0);
+            choose(ranked.stream().filter(other -> !other.equals(backlog)).toList());
+        }
+    }
+
+    /** The sender's stream has ended. */
+    public void interrupt(BacklogSender sender) {
+        if (bySender.get(sender) instanceof ScheduledBacklog backlog) {
+            interrupted.put(sender.peer().name(), new Interrupted(backlog.sinceMillis, env.nowMillis()));
+            finish(sender);
+        }
+    }
+
+    /**
+     * Called twice a second. Measures the period that has passed, and tells those that wait where they stand.
+     *
+     * @param streams how many the depot is sending, those that keep up included
+     */
+    public void tick(int streams) {
+        long nowMillis = env.nowMillis();
+        link.endPeriod(ranked, streams - ranked.size(), nowMillis);
+        interrupted.values().removeIf(each -> nowMillis - each.leftMillis() > AGE_KEPT_MILLIS);
+        choose(ranked);
+        int waiting = 0;
+        double bytesAhead = 0;
+        for (ScheduledBacklog backlog : ranked) {
+            backlog.beginPeriod();
+            if (backlog.isRunning()) {
+                backlog.setPlace(0, 0);
+            } else {
+                backlog.setPlace(++waiting, link.millisToCarry(bytesAhead));
+            }
+            bytesAhead += backlog.bytesInTheWay();
+        }
+        // One at a time, so that each hears of the other depots' queues as the last one's move has left them.
+        ranked.reversed().stream()
+                .filter(backlog -> backlog.startsInMillis() > Queued.LEAST_GAIN_MILLIS)
+                .min(Comparator.comparingLong(ScheduledBacklog::invitedMillis))
+                .ifPresent(backlog -> backlog.inviteToLookElsewhere(nowMillis));
+    }
+
+    /** How long a train that came now would wait. Until some do wait, only the urgent are in its way. */
+    public long newcomersWaitMillis() {
+        boolean hasQueue = !ranked.stream().allMatch(ScheduledBacklog::isRunning);
+        return link.millisToCarry(ranked.stream()
+                .filter(backlog -> hasQueue || backlog.isUrgent())
+                .mapToDouble(ScheduledBacklog::bytesInTheWay)
+                .sum());
+    }
+
+    /**
+     * How fast a peer's link would carry a backlog if no other were being sent. Empty while there is nothing to tell
+     * it by, because the peer is waiting or has only just been let go on.
+     *
+     * @param measured in bytes a second, by the peer, which cannot tell its own link from a share of the depot's
+     */
+    public OptionalDouble ownLinkRate(Peer peer, double measured) {
+        boolean isUnknown = ranked.stream().anyMatch(each -> each.sender.peer().equals(peer) && !each.hasFreshRate());
+        return isUnknown ? OptionalDouble.empty() : OptionalDouble.of(link.ownRate(measured));
+    }
+
+    public ReplicaStatus.Uplink describe() {
+        long stated = env.tuning().uplinkBytesPerSecond();
+        return new ReplicaStatus.Uplink(
+                stated == 0 ? null : stated,
+                link.sentBytesPerSecond(),
+                ranked.stream().map(ScheduledBacklog::describe).toList());
+    }
+
+    private void choose(List<ScheduledBacklog> backlogs) {
+        long nowMillis = env.nowMillis();
+        // A delta that is longer than this will probably be compacted once it runs, and be shorter for it.
+        double mostBytes = link.uncrowdedRate() * env.tuning().longestDeltaMillis() / 1000;
+        ranked = backlogs.stream()
+                .sorted(Comparator.comparingDouble(
+                        backlog -> backlog.isUrgent() ? -1 : backlog.rank(nowMillis, mostBytes)))
+                .toList();
+        double room = link.room();
+        int running = 0;
+        for (ScheduledBacklog backlog : ranked) {
+            boolean fits = backlog.weight() / 2 < room && running < MOST_RUNNING;
+            if (!backlog.isRunning() && (fits || backlog.isUrgent())) {
+                env.changed();
+            }
+            backlog.run(fits || backlog.isUrgent());
+            if (!backlog.isUrgent()) {
+                room -= backlog.weight();
+                running += fits ? 1 : 0;
+            }
+        }
+    }
+
+    private boolean hasTokens() {
+        if (statedRate == null || awaitsTokens) {
+            return !awaitsTokens;
+        }
+        long reading =
+                ranked.stream().filter(backlog -> backlog.sender.isReading()).count();
+        long waitMillis = statedRate.millisUntilRoom(reading * env.tuning().readBytes(), env.nowMillis());
+        if (waitMillis > 0) {
+            awaitsTokens = true;
+            env.loop().schedule(waitMillis, () -> {
+                awaitsTokens = false;
+                ranked.forEach(backlog -> backlog.sender.pump());
+            });
+        }
+        return !awaitsTokens;
+    }
+}

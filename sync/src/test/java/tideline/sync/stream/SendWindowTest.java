@@ -1,0 +1,30 @@
+package tideline.sync.stream;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SendWindowTest {
+    private final SendWindow<String> window = new SendWindow<>(1_000);
+
+    @BeforeEach
+    void open() {
+        window.confirm(0, 0, _ -> {});
+    }
+
+    @Test
+    void theLinkIsKeptBusyWhileAMessageLargerThanTheWindowIsConfirmed() {
+        window.sent(100_000, 0, "first");
+        assertTrue(window.hasRoom());
+        window.sent(100_000, 0, "second");
+        assertFalse(window.hasRoom());
+    }
+
+    @Test
+    void nothingFollowsAMessageThatFillsWhatTheReceiverWillHold() {
+        window.sent(SendWindow.MAX_BYTES, 0, "first");
+        assertFalse(window.hasRoom());
+    }
+}

@@ -1,0 +1,205 @@
+package tideline.testkit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
+
+/** A disk for tests and the simulator that fails on request, as badly as {@link Disk} allows. Deterministic. */
+public final class MemoryDisk implements Disk {
+    private final Map<String, Inode> visible = new TreeMap<>();
+    private final Map<String, Inode> durable = new TreeMap<>();
+    private final List<Consumer<Map<String, Inode>>> unsynced = new ArrayList<>();
+    private long capacityBytes = Long.MAX_VALUE;
+    private long changesUntilPowerCut = Long.MAX_VALUE;
+    private boolean nextSyncFails;
+    private long bytesRead;
+
+    /** Loses or tears what was not synced, and turns the power back on. */
+    public synchronized void crash(RandomGenerator random) {
+        unsynced.stream().filter(_ -> random.nextBoolean()).forEach(change -> change.accept(durable));
+        unsynced.clear();
+        durable.values().forEach(inode -> inode.crash(random));
+        visible.clear();
+        visible.putAll(durable);
+        disarm();
+    }
+
+    /** Cancels failures that are planned or under way, and loses nothing: as if only the process had been killed. */
+    public synchronized void disarm() {
+        changesUntilPowerCut = Long.MAX_VALUE;
+        nextSyncFails = false;
+    }
+
+    /** Lets this many changes and syncs through. Every later one throws {@link PowerCut}, and does nothing. */
+    public synchronized void failAfter(int operations) {
+        changesUntilPowerCut = operations;
+    }
+
+    public synchronized void failNextSync() {
+        nextSyncFails = true;
+    }
+
+    public synchronized void capacity(long bytes) {
+        capacityBytes = bytes;
+    }
+
+    public synchronized void flipBit(String name, long offset) {
+        existing(name).flipBit((int) offset);
+    }
+
+    /** An independent disk that durably holds what this one shows. */
+    public synchronized MemoryDisk copy() {
+        MemoryDisk copy = new MemoryDisk();
+        visible.forEach((name, inode) -> copy.durable.put(name, new Inode(inode.visible())));
+        copy.visible.putAll(copy.durable);
+        return copy;
+    }
+
+    public synchronized long sizeOf(String name) {
+        return existing(name).visible().size();
+    }
+
+    public synchronized long usedBytes() {
+        return visible.values().stream()
+                .mapToLong(inode -> inode.visible().size())
+                .sum();
+    }
+
+    public synchronized long bytesRead() {
+        return bytesRead;
+    }
+
+    @Override
+    public synchronized File open(String name) {
+        if (!visible.containsKey(name)) {
+            Inode created = new Inode(new FileContents());
+            changeFolder(files -> files.put(name, created));
+        }
+        return new Handle(existing(name));
+    }
+
+    @Override
+    public synchronized @Nullable File openToRead(String name) {
+        return visible.containsKey(name) ? new Handle(existing(name)) : null;
+    }
+
+    @Override
+    public synchronized List<String> list() {
+        return List.copyOf(visible.keySet());
+    }
+
+    @Override
+    public synchronized void rename(String from, String to) {
+        Inode moved = existing(from);
+        changeFolder(files -> {
+            files.values().remove(moved);
+            files.put(to, moved);
+        });
+    }
+
+    @Override
+    public synchronized void delete(String name) {
+        if (visible.containsKey(name)) {
+            changeFolder(files -> files.remove(name));
+        }
+    }
+
+    @Override
+    public synchronized void syncFolder() {
+        drawPower();
+        unsynced.forEach(change -> change.accept(durable));
+        unsynced.clear();
+    }
+
+    @Override
+    public synchronized long usableBytes() {
+        return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - usedBytes());
+    }
+
+    private Inode existing(String name) {
+        return Objects.requireNonNull(visible.get(name), name);
+    }
+
+    private void changeFolder(Consumer<Map<String, Inode>> change) {
+        drawPower();
+        change.accept(visible);
+        unsynced.add(change);
+    }
+
+    /** Counts as an operation, for whatever else is imagined to share this disk. */
+    public synchronized void drawPower() {
+        if (changesUntilPowerCut-- <= 0) {
+            throw new PowerCut();
+        }
+    }
+
+    private final class Handle implements File {
+        private final Inode inode;
+
+        Handle(Inode inode) {
+            this.inode = inode;
+        }
+
+        @Override
+        public long size() {
+            synchronized (MemoryDisk.this) {
+                return inode.visible().size();
+            }
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            synchronized (MemoryDisk.this) {
+                byte[] bytes = inode.visible().read((int) offset, length);
+                bytesRead += bytes.length;
+                return bytes;
+            }
+        }
+
+        @Override
+        public void write(long offset, byte[] bytes) {
+            synchronized (MemoryDisk.this) {
+                drawPower();
+                long room = size() - offset + Math.min(usableBytes(), Integer.MAX_VALUE);
+                inode.write((int) offset, Arrays.copyOf(bytes, Math.clamp(room, 0, bytes.length)));
+                if (room < bytes.length) {
+                    throw new DiskFullException("the simulated disk is full");
+                }
+            }
+        }
+
+        @Override
+        public void truncate(long size) {
+            synchronized (MemoryDisk.this) {
+                drawPower();
+                inode.truncate((int) size);
+            }
+        }
+
+        @Override
+        public void sync() {
+            synchronized (MemoryDisk.this) {
+                drawPower();
+                if (nextSyncFails) {
+                    nextSyncFails = false;
+                    inode.abandonUnsynced();
+                    throw new UncheckedIOException(new IOException("the simulated fsync failed"));
+                }
+                inode.sync();
+            }
+        }
+
+        @Override
+        public void close() {}
+    }
+}
