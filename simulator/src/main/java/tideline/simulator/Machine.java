@@ -271,7 +271,8 @@ final class Machine implements VirtualLoop.Hardware, Processors {
         ReplicaStatus status = status();
         List<String> links = status.links().stream()
                 .filter(ReplicaStatus.Link::up)
-                .map(link -> link.peer() + ":" + (link.streaming() ? link.verdict() : "standby"))
+                .map(link ->
+                        link.peer() + ":" + (link.streaming() ? link.incoming().verdict() : "standby"))
                 .toList();
         return "%s is %s, holds %d, shows %d, has %d unsent, and links %s"
                 .formatted(this, status.state(), held().size(), shown().size(), status.unsentWrites(), links);

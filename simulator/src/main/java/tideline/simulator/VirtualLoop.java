@@ -46,6 +46,10 @@ final class VirtualLoop implements Loop {
         this.originMillis = random.nextLong(-1_000_000_000, 1_000_000_000);
     }
 
+    /** A simulation has one thread. */
+    @Override
+    public void requireCurrent() {}
+
     @Override
     public long nowMillis() {
         return originMillis + timeline.nowMillis();

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.Verdict;
 import tideline.log.LogLimits;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -49,8 +50,8 @@ class CompactionTest extends Script {
         returnOver(RADIO);
         runUntilReceived(train, 1, Message.Chunk.class::isInstance);
         ReplicaStatus.Link link = train.status().links().getFirst();
-        assertEquals(CatchUpMethod.COMPACTED, link.method());
-        assertEquals("delta", link.verdict());
+        assertEquals(CatchUpMethod.COMPACTED, link.incoming().method());
+        assertEquals(Verdict.Kind.DELTA, link.incoming().verdict());
         runUntilCaughtUp(train);
         finish();
 

@@ -361,7 +361,7 @@ class DepotLinkTest extends Script {
         return seconds.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
     }
 
-    private static ReplicaStatus.Link linkOf(Machine train) {
-        return train.status().links().getFirst();
+    private static ReplicaStatus.Incoming linkOf(Machine train) {
+        return train.status().links().getFirst().incoming();
     }
 }

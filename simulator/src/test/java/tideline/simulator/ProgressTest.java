@@ -27,7 +27,7 @@ class ProgressTest {
             fleet.clients().write(train, 1);
             fleet.runFor(Duration.ofMillis(500));
             ReplicaStatus.Link link = train.status().links().getFirst();
-            assertTrue(link.peerMissingWrites() <= written, link + " after " + written + " writes of its own");
+            assertTrue(link.outgoing().missingWrites() <= written, link + " after " + written + " writes of its own");
         }
     }
 }

@@ -56,6 +56,7 @@ class SharedLinkTest extends Script {
                 .filter(link -> link.peer().equals(peer))
                 .findFirst()
                 .orElseThrow()
+                .incoming()
                 .bytesPerSecond();
     }
 }

@@ -7,28 +7,32 @@ import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.log.LogExtent;
 import tideline.record.Edit;
+import tideline.sync.catchup.CatchUpMethodPolicy;
+import tideline.sync.catchup.CatchUpMethodRule;
 import tideline.sync.catchup.CatchUpPermit;
-import tideline.sync.catchup.Sink;
-import tideline.sync.catchup.Source;
+import tideline.sync.catchup.Inbound;
+import tideline.sync.catchup.Outbound;
+import tideline.sync.catchup.SenderFactory;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
+import tideline.sync.commit.InvariantChecker;
 import tideline.sync.commit.Salvager;
 import tideline.sync.commit.StoreRecovery;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.commit.Waiters;
+import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
-import tideline.sync.link.Parts;
+import tideline.sync.link.SessionFactory;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
 import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ClockMaps;
-import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
@@ -38,8 +42,13 @@ import tideline.sync.retention.LogMaintenance;
 import tideline.sync.retention.Reclaimer;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
+import tideline.sync.snapshot.SnapshotPool;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.topology.DepotTree;
 import tideline.sync.topology.LinkManager;
+import tideline.sync.topology.NeighbourTree;
+import tideline.sync.topology.StreamTree;
+import tideline.sync.uplink.UplinkScheduler;
 
 /**
  * One copy of the database, and its links to others. It only decides: time, randomness, threads, disk and network are
@@ -55,51 +64,70 @@ public final class Replica {
     private static final long SETTLE_MILLIS = 5;
 
     private final Environment env;
-    private final LinkCounters counters = new LinkCounters();
     private final Waiters waiters = new Waiters();
+    private final CatchUpPermit permit = new CatchUpPermit();
+
+    private final Confirmations confirmations;
+    private final Applier applier;
+    private final GroupCommitter committer;
     private final VisibleMap visible;
     private final TrackedMap readable;
-    private final Source source;
-    private final Sink sink;
-    private final FleetMembership fleet;
+    private final InvariantChecker invariants;
     private final Salvager salvager;
-    private final ReplicaStateTracker stateTracker;
-    private final MetadataSaver metadataSaver;
-    private final Scrubber scrubber;
+
+    private final LogLeases leases;
+    private final LogMaintenance logMaintenance;
     private final Reclaimer reclaimer;
+    private final Scrubber scrubber;
+
+    private final UplinkScheduler scheduler;
+    private final LiveBroadcast broadcast;
+    private final SnapshotPool snapshots;
+    private final SnapshotInstallation installation;
+
+    private final FleetMembership fleet;
+    private final KnownDepots depots;
+    private final MetadataSaver metadataSaver;
+    private final ReplicaStateTracker stateTracker;
     private final LinkManager links;
+
     private boolean running;
     private boolean settling;
     private long settledMillis;
 
     private Replica(ReplicaSettings settings, Host host, Storage storage) {
         env = new Environment(settings, host, storage, this::settleSoon);
-        ReplicaMetadata metadata = ReplicaMetadata.load(storage.disk());
-        LogLeases leases = new LogLeases(env, metadata == null ? List.of() : metadata.leases());
-        Confirmations confirmations = new Confirmations(env, metadata == null ? ClockMap.EMPTY : metadata.confirmed());
-        Applier applier = new Applier(env);
-        GroupCommitter committer = new GroupCommitter(env, applier, confirmations);
+        ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
+        var methodPolicy = new CatchUpMethodPolicy(env);
+
+        confirmations = new Confirmations(env, saved == null ? ClockMap.EMPTY : saved.confirmed());
+        applier = new Applier(env);
+        committer = new GroupCommitter(env, applier, confirmations);
         visible = new VisibleMap(env, confirmations);
-        SnapshotInstallation installation =
-                new SnapshotInstallation(env, counters, committer, applier, confirmations, visible);
-        KnownDepots depots = new KnownDepots(env, metadata == null ? List.of() : metadata.depots());
-        source = new Source(
-                env, counters, leases, confirmations, new LogMaintenance(env, leases, confirmations), depots);
-        sink = new Sink(env, counters, committer, applier, confirmations, new CatchUpPermit(), installation);
-        fleet = new FleetMembership(env, metadata);
-        salvager = new Salvager(env, committer, applier, confirmations);
-        stateTracker = new ReplicaStateTracker(env, fleet, salvager, metadata == null || metadata.restoring());
-        metadataSaver = new MetadataSaver(env, metadata, this::metadata);
         readable = new TrackedMap(storage.lineage(), visible::map);
-        TrackedMap logged = new TrackedMap(storage.lineage(), env::newest);
+        invariants = new InvariantChecker(env, visible);
+        installation = new SnapshotInstallation(env, committer, applier, confirmations, visible, methodPolicy);
+
+        leases = new LogLeases(env, saved == null ? List.of() : saved.leases());
+        logMaintenance = new LogMaintenance(env, leases, confirmations);
+        depots = new KnownDepots(env, saved == null ? List.of() : saved.depots());
+        scheduler = new UplinkScheduler(env);
+        broadcast = new LiveBroadcast(env, confirmations);
+        snapshots = new SnapshotPool(env, depots);
+
+        fleet = new FleetMembership(env, saved);
+        salvager = new Salvager(env, committer, applier, confirmations);
+        stateTracker = new ReplicaStateTracker(env, fleet, salvager, saved == null || saved.restoring());
+        metadataSaver = new MetadataSaver(env, saved, this::metadata);
         reclaimer = new Reclaimer(env);
-        scrubber = new Scrubber(env, source.logMaintenance());
+        scrubber = new Scrubber(env, logMaintenance);
+
+        StreamTree tree = settings.hasNeighbours()
+                ? new NeighbourTree(
+                        env, confirmations, () -> !committer.isDiskFull() && !installation.isUnderWay(), stateTracker)
+                : new DepotTree(env, permit);
         links = new LinkManager(
-                new Parts(env, host.random().nextLong(), fleet, source, sink, logged, readable),
-                stateTracker,
-                metadataSaver,
-                scrubber,
-                reclaimer);
+                env, new Answers(), fleet, depots, sessionFactory(methodPolicy), tree, stateTracker, scrubber);
         settledMillis = env.nowMillis();
     }
 
@@ -110,12 +138,14 @@ public final class Replica {
     }
 
     public void start() {
+        env.loop().requireCurrent();
         running = true;
         tick();
     }
 
     /** Closes the links. Commits that are under way still finish. */
     public void stop() {
+        env.loop().requireCurrent();
         running = false;
         links.closeAll();
     }
@@ -131,7 +161,8 @@ public final class Replica {
 
     /** Saves all of the edits or none, in order. They queue without bound, so the caller must bound what it admits. */
     public void write(List<Edit> edits, Consumer<WriteOutcome> done) {
-        sink.committer().write(edits, done);
+        env.loop().requireCurrent();
+        committer.write(edits, done);
     }
 
     /** Returns the way to stop waiting, as do the next two. */
@@ -145,7 +176,7 @@ public final class Replica {
 
     /** For a write of this replica's. */
     public Runnable whenOnPeer(Tag tag, Runnable then) {
-        return waiters.await(() -> source.confirmations().isOnPeer(tag), then);
+        return waiters.await(() -> confirmations.isOnPeer(tag), then);
     }
 
     /** Whether a peer that is linked now is known to hold all these writes. */
@@ -155,14 +186,12 @@ public final class Replica {
 
     /** Whether snapshots on their way in or out are on the disk. They are dropped once a write has found it full. */
     public boolean holdsTransfers() {
-        return !sink.installation().hasNothingStaged() || !source.snapshots().isEmpty();
+        return !installation.hasNothingStaged() || !snapshots.isEmpty();
     }
 
     /** Whether peers' writes are waiting for room on the disk, which derived data should then give up. */
     public boolean wantsRoom() {
-        return sink.committer().isDiskFull()
-                || sink.applier().foundDiskFull()
-                || sink.installation().wantsRoom();
+        return committer.isDiskFull() || applier.foundDiskFull() || installation.wantsRoom();
     }
 
     /** From any thread. */
@@ -176,10 +205,12 @@ public final class Replica {
     }
 
     public ClockMaps maps() {
-        return sink.installation().maps();
+        env.loop().requireCurrent();
+        return installation.maps();
     }
 
     public ReplicaStatus status() {
+        env.loop().requireCurrent();
         LogExtent extent = env.log().extent();
         long wallMillis = env.loop().wallMillis();
         long ageSeconds = extent.start() == extent.end()
@@ -193,23 +224,42 @@ public final class Replica {
                 links.isDepotCutOff(),
                 links.source(),
                 maps().newest().size(),
-                source.confirmations().unsentWrites(),
-                Math.max(0, Stamps.millis(counters.highestStampReceived) - wallMillis),
-                sink.committer().isDiskFull(),
+                confirmations.unsentWrites(),
+                Math.max(0, Stamps.millis(env.counters().highestStampReceived) - wallMillis),
+                committer.isDiskFull(),
                 env.settings().linkVersion(),
                 env.settings().minPeerVersion(),
-                sink.installation().received(),
-                counters.sent(),
+                installation.received(),
+                env.counters().sent(),
                 new ReplicaStatus.LogSize(
                         extent.end() - extent.start(),
                         extent.sizeBytes(),
                         ageSeconds,
-                        source.leases().all().size()),
+                        leases.all().size()),
                 reclaimer.describe(),
                 scrubber.describe(),
-                env.isDepot() ? source.scheduler().describe() : null,
+                env.isDepot() ? scheduler.describe() : null,
                 links.describe(),
                 links.describeAbsent());
+    }
+
+    private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
+        var senders = new SenderFactory(env, scheduler, leases, logMaintenance, broadcast, snapshots, confirmations);
+        var methodRule =
+                new CatchUpMethodRule(scheduler, snapshots, env.tuning().longestDeltaMillis());
+        return new SessionFactory(
+                env,
+                (peer, listener) ->
+                        new Inbound(env, peer, listener, committer, confirmations, permit, methodPolicy, installation),
+                (peer, common) -> {
+                    var outbound = new Outbound(env, peer, common, senders, methodRule, confirmations);
+                    outbound.suspend(installation.isMerging());
+                    return outbound;
+                },
+                confirmations,
+                applier,
+                reclaimer,
+                readable);
     }
 
     private ReplicaMetadata metadata() {
@@ -217,22 +267,24 @@ public final class Replica {
                 stateTracker.needsRestoring(),
                 fleet.membership(),
                 fleet.contacts(),
-                source.confirmations().confirmed(),
-                source.leases().all(),
-                source.depots().all());
+                confirmations.confirmed(),
+                leases.all(),
+                depots.all());
     }
 
     private void tick() {
         if (running) {
             env.loop().schedule(TICK_MILLIS, this::tick);
+            invariants.check();
             links.tick();
-            sink.committer().lookForRoom();
-            source.logMaintenance().tick(sink.committer().isDiskFull());
-            source.snapshots().tick(sink.committer().isDiskFull());
-            sink.installation().tick(sink.permit());
+            scheduler.tick(links.streamCount());
+            logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());
+            committer.lookForRoom();
+            logMaintenance.tick(committer.isDiskFull());
+            snapshots.tick(committer.isDiskFull());
+            installation.tick(permit.isTaken());
             salvager.tick(!stateTracker.awaitsDepot());
-            reclaimer.tick(
-                    sink.installation().hasNothingStaged() && !sink.permit().isTaken());
+            reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken());
             scrubber.tick(state(), links);
             settle();
             metadataSaver.saveIfDue();
@@ -252,15 +304,34 @@ public final class Replica {
     private void settle() {
         if (running) {
             settledMillis = env.nowMillis();
-            sink.applier().applyNext();
-            sink.committer().commitNext();
-            sink.installation().advance(links);
+            applier.applyNext();
+            committer.commitNext();
+            installation.advance(links);
             links.settle();
+            broadcast.advance();
+            links.pumpStreams();
             scrubber.advance(state(), links);
             if (stateTracker.needsRestoring() != metadataSaver.stillSaysRestoring()) {
                 metadataSaver.saveIfDue();
             }
             waiters.wake();
+        }
+    }
+
+    private final class Answers implements LinkManager.LocalState {
+        @Override
+        public boolean isSavedAsRestoring() {
+            return metadataSaver.stillSaysRestoring();
+        }
+
+        @Override
+        public boolean mayChangeDepot() {
+            return confirmations.unsentWrites() <= env.tuning().liveWrites() && installation.hasNothingStaged();
+        }
+
+        @Override
+        public long newcomersWaitMillis() {
+            return scheduler.newcomersWaitMillis();
         }
     }
 }

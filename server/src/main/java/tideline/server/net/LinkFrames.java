@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
 
 /**
  * Cuts a link's bytes into frames. Each is its length, as an unsigned varint, and then that many bytes.
@@ -15,7 +16,7 @@ import tideline.sync.wire.Codec;
  */
 final class LinkFrames {
     static final int MAX_FIRST_BYTES = Codec.MAX_HELLO_BYTES;
-    static final int MAX_BYTES = Codec.MAX_FRAME_BYTES;
+    static final int MAX_BYTES = Message.MAX_FRAME_BYTES;
 
     private static final int MAX_LENGTH_BITS = 28;
     private static final int FIRST_ALLOCATION_BYTES = 64 * 1024;

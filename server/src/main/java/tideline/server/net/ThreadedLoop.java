@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Lane;
 import tideline.sync.host.Loop;
 
@@ -23,9 +24,10 @@ import tideline.sync.host.Loop;
 public final class ThreadedLoop implements Loop, Executor {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+    private volatile @Nullable Thread owner;
     private final long originNanos = System.nanoTime();
-    private final ScheduledThreadPoolExecutor thread =
-            new ScheduledThreadPoolExecutor(1, named("loop"), new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, task -> owner = named("loop").newThread(task), new ThreadPoolExecutor.DiscardPolicy());
     private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
     private final Consumer<Throwable> onFailure;
     private volatile boolean halted;
@@ -67,6 +69,13 @@ public final class ThreadedLoop implements Loop, Executor {
                     T result = work.get();
                     execute(() -> then.accept(result));
                 }));
+    }
+
+    @Override
+    public void requireCurrent() {
+        if (!Thread.currentThread().equals(owner)) {
+            throw new IllegalStateException("only the loop may do this, and not " + Thread.currentThread());
+        }
     }
 
     public boolean isHalted() {

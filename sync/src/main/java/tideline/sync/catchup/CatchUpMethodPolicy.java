@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.sync.delta.DeltaReceiver;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.wire.DeltaCost;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.Estimate.Decision;
@@ -14,7 +15,7 @@ import tideline.sync.wire.Message.Estimate.Decision;
  * A receiver's part in switching the rest of a delta to compacted. It measures the delta, and asks the source when that
  * looks too slow. The source decides, since only it can tell a slow link from a crowded one.
  */
-public final class CatchUpMethodPolicy {
+public final class CatchUpMethodPolicy implements SnapshotInstallation.Listener {
     /** After so many that were never installed, only a delta, which keeps all that arrives, is sure to get anywhere. */
     private static final int MOST_ATTEMPTS = 2;
 
@@ -109,12 +110,13 @@ public final class CatchUpMethodPolicy {
         return reason == null ? "it goes on with a transfer that was begun earlier" : reason;
     }
 
+    @Override
     public void onBegun() {
         attempts++;
         wantedUntilMillis = Long.MIN_VALUE;
     }
 
-    /** A backlog has been made up, in whatever way. */
+    @Override
     public void onCaughtUp() {
         attempts = 0;
         awaitsAnswer = false;

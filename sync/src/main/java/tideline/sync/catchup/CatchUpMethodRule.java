@@ -24,9 +24,14 @@ import tideline.sync.wire.Peer;
  * <p>The first counts neither the queue nor a share of a crowded link. If those could cause a switch, a storm of
  * returning trains would turn into snapshots for all of them.
  */
-record CatchUpMethodRule(UplinkScheduler scheduler, SnapshotPool snapshots, long longestDeltaMillis) {
+public record CatchUpMethodRule(UplinkScheduler scheduler, SnapshotPool snapshots, long longestDeltaMillis) {
     /** Compacting costs the source work and the peer's log its history, so it must be clearly quicker. */
     private static final double MOST_SHARE_OF_TIME = 0.75;
+
+    /** Whether a peer that has been told to ask for a compacted transfer may still have one. */
+    boolean allowsCompacting() {
+        return snapshots.mayCompact();
+    }
 
     void decide(Peer peer, CausalContext held, EstimateWanted wanted, Consumer<Estimate> then) {
         DeltaCost delta = wanted.delta();

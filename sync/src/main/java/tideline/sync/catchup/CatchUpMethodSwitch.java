@@ -24,11 +24,15 @@ final class CatchUpMethodSwitch {
     private final Supplier<CausalContext> heldByPeer;
 
     CatchUpMethodSwitch(
-            Environment env, SnapshotInstallation installation, Peer peer, Supplier<CausalContext> heldByPeer) {
+            Environment env,
+            SnapshotInstallation installation,
+            CatchUpMethodPolicy policy,
+            Peer peer,
+            Supplier<CausalContext> heldByPeer) {
         this.env = env;
         this.installation = installation;
         this.staged = installation.staged();
-        this.policy = installation.compaction();
+        this.policy = policy;
         this.peer = peer;
         this.heldByPeer = heldByPeer;
     }

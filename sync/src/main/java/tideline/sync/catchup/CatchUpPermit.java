@@ -5,10 +5,18 @@ import tideline.sync.model.Role;
 
 /**
  * The right to fetch a backlog that other peers could also supply. Without it a returning depot would be sent the same
- * hours of writes by each of its neighbours. A train's own writes need no turn, since nobody else has them.
+ * hours of writes by each of its neighbours. A train's own writes need no permit, since nobody else has them.
  */
 public final class CatchUpPermit {
-    private @Nullable Inbound holder;
+    /** An inbound stream. */
+    interface Holder {
+        Role peerRole();
+
+        /** It has lost the permit. */
+        void cancel();
+    }
+
+    private @Nullable Holder holder;
     private long round;
 
     /** Changes whenever a backlog has been fetched, after which earlier verdicts overstate what is missing. */
@@ -20,28 +28,28 @@ public final class CatchUpPermit {
         return holder != null;
     }
 
-    boolean isHeldBy(Inbound inbound) {
-        return holder == inbound;
+    boolean isHeldBy(Holder stream) {
+        return stream.equals(holder);
     }
 
     /** A depot may take it from a train, whose link is slower and less certain. */
-    boolean isOpenTo(Inbound inbound) {
-        return holder == null || (inbound.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN);
+    boolean isOpenTo(Holder stream) {
+        return holder == null || (stream.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN);
     }
 
-    boolean take(Inbound inbound, long askedInRound) {
-        if (askedInRound != round || !isOpenTo(inbound)) {
+    boolean take(Holder stream, long askedInRound) {
+        if (askedInRound != round || !isOpenTo(stream)) {
             return false;
         }
         if (holder != null) {
             holder.cancel();
         }
-        holder = inbound;
+        holder = stream;
         return true;
     }
 
-    void release(Inbound inbound) {
-        if (holder == inbound) {
+    void release(Holder stream) {
+        if (stream.equals(holder)) {
             holder = null;
             round++;
         }

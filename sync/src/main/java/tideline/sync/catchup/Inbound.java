@@ -2,18 +2,21 @@ package tideline.sync.catchup;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
-import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.GroupCommitter;
 import tideline.sync.delta.DeltaReceiver;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.DiscardReason;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
 import tideline.sync.snapshot.SnapshotInstallation;
@@ -43,25 +46,14 @@ import tideline.sync.wire.Peer;
  * The requester's side of one link: asks for a verdict, and decides whether to take what it offers. Whatever goes wrong
  * with a stream, the cure is the same: keep what has been logged, and ask again.
  */
-public final class Inbound {
+public final class Inbound implements CatchUpPermit.Holder {
     private static final long MIN_ASK_INTERVAL_MILLIS = 100;
     private static final long SNAPSHOT_RETRY_MILLIS = 1_000;
     private static final int CLOCKS_IN_A_MESSAGE = 10_000;
 
     /** What a stream needs from the rest of its link. */
-    public interface Link {
-        /** As of the peer's last heartbeat. */
-        long announcedEnd();
-
+    public interface Listener extends DeltaReceiver.Listener {
         CausalContext heldByPeer();
-
-        /** The peer has sent these writes. */
-        void sent(TickRanges ranges);
-
-        /** The peer's log before {@code through} is durable here, before {@code logEnd}. */
-        void logged(long through, long logEnd);
-
-        void counted(long freshWrites, long duplicates);
 
         /** False while there is hope of a delta from another peer. This one has offered none since that time. */
         boolean settlesForSnapshot(long offeredMillis);
@@ -69,8 +61,8 @@ public final class Inbound {
 
     private sealed interface Phase {}
 
-    /** @param needsTurn whether the last verdict was turned down for want of the turn */
-    private record Idle(boolean needsTurn) implements Phase {}
+    /** @param needsPermit whether the last verdict was turned down for want of the permit */
+    private record Idle(boolean needsPermit) implements Phase {}
 
     private record Asked(
             SentRequest request,
@@ -82,13 +74,16 @@ public final class Inbound {
 
     private record Receiving(StreamReceiver receiver) implements Phase {}
 
-    private final Sink sink;
+    private final GroupCommitter committer;
+    private final Confirmations confirmations;
+    private final CatchUpPermit permit;
+    private final CatchUpMethodPolicy methodPolicy;
     private final Environment env;
     private final SnapshotInstallation installation;
     private final StagedTransfer staged;
-    private final CatchUpMethodSwitch compaction;
+    private final CatchUpMethodSwitch methodSwitch;
     private final Peer peer;
-    private final Link link;
+    private final Listener link;
     private Phase phase = new Idle(false);
     private long stream;
     private long nextAskMillis;
@@ -97,12 +92,23 @@ public final class Inbound {
     private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
 
-    public Inbound(Sink sink, Peer peer, Link link) {
-        this.sink = sink;
-        this.env = sink.env();
-        this.installation = sink.installation();
+    public Inbound(
+            Environment env,
+            Peer peer,
+            Listener link,
+            GroupCommitter committer,
+            Confirmations confirmations,
+            CatchUpPermit permit,
+            CatchUpMethodPolicy methodPolicy,
+            SnapshotInstallation installation) {
+        this.env = env;
+        this.committer = committer;
+        this.confirmations = confirmations;
+        this.permit = permit;
+        this.methodPolicy = methodPolicy;
+        this.installation = installation;
         this.staged = installation.staged();
-        this.compaction = new CatchUpMethodSwitch(env, installation, peer, link::heldByPeer);
+        this.methodSwitch = new CatchUpMethodSwitch(env, installation, methodPolicy, peer, link::heldByPeer);
         this.peer = peer;
         this.link = link;
         this.nextAskMillis = env.nowMillis();
@@ -115,7 +121,7 @@ public final class Inbound {
         }
         if (!wanted) {
             cancel();
-        } else if (phase instanceof Idle(boolean needsTurn) && mayAsk(needsTurn)) {
+        } else if (phase instanceof Idle(boolean needsPermit) && mayAsk(needsPermit)) {
             ask();
         }
     }
@@ -129,13 +135,13 @@ public final class Inbound {
             case VerdictReply given -> consider(given);
             case PlanChosen chosen -> on(chosen);
             case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
-            case Writes writes -> intake(DeltaReceiver.class).on(writes);
+            case Writes writes -> receiver(DeltaReceiver.class).on(writes);
             case Estimate estimate -> considerCompacting(estimate);
             case Queued news -> queued = news.place() == 0 ? null : news;
-            case KeyReached reached -> intake(SnapshotReceiver.class).on(reached);
-            case Offer offer -> intake(SnapshotReceiver.class).on(offer);
-            case Chunk chunk -> intake(SnapshotReceiver.class).on(chunk);
-            case SnapshotSent _ -> intake(SnapshotReceiver.class).onLastChunk();
+            case KeyReached reached -> receiver(SnapshotReceiver.class).on(reached);
+            case Offer offer -> receiver(SnapshotReceiver.class).on(offer);
+            case Chunk chunk -> receiver(SnapshotReceiver.class).on(chunk);
+            case SnapshotSent _ -> receiver(SnapshotReceiver.class).onLastChunk();
             case End _ -> close();
         }
     }
@@ -147,7 +153,7 @@ public final class Inbound {
         }
         phase = new Idle(false);
         queued = null;
-        sink.permit().release(this);
+        permit.release(this);
         wakeAt(nextAskMillis);
     }
 
@@ -160,8 +166,8 @@ public final class Inbound {
         return phase instanceof Receiving(DeltaReceiver _);
     }
 
-    public boolean holdsTurn() {
-        return sink.permit().isHeldBy(this);
+    public boolean holdsPermit() {
+        return permit.isHeldBy(this);
     }
 
     /** What the source last said of its queue, if this stream is waiting in it. */
@@ -169,21 +175,8 @@ public final class Inbound {
         return queued;
     }
 
-    public @Nullable Verdict verdict() {
-        return reply == null ? null : reply.verdict();
-    }
-
     public @Nullable CatchUpMethod method() {
         return method;
-    }
-
-    public @Nullable String methodReason() {
-        return switch (method) {
-            case null -> null;
-            case DELTA -> "the peer's log covers the gap";
-            case COMPACTED -> installation.compaction().reason();
-            case SNAPSHOT -> "the gap starts before the peer's log does";
-        };
     }
 
     public long missingWrites() {
@@ -194,15 +187,33 @@ public final class Inbound {
         };
     }
 
-    public @Nullable Long etaSeconds() {
-        return phase instanceof Receiving(var receiver) ? receiver.etaSeconds() : null;
+    /** @param missingWrites as the link reckons them, which may be more than this stream will bring */
+    public ReplicaStatus.Incoming describe(long missingWrites) {
+        String reason = switch (method) {
+            case null -> null;
+            case DELTA -> "the peer's log covers the gap";
+            case COMPACTED -> methodPolicy.reason();
+            case SNAPSHOT -> "the gap starts before the peer's log does";
+        };
+        OptionalLong rate = peer.linkBytesPerSecond();
+        return new ReplicaStatus.Incoming(
+                reply == null ? null : reply.verdict().kind(),
+                method,
+                reason,
+                missingWrites,
+                phase instanceof Receiving(var receiver) ? receiver.etaSeconds() : null,
+                queued == null ? null : queued.place(),
+                queued == null ? null : queued.startsInMillis() / 1000,
+                rate.isPresent() ? rate.getAsLong() : null);
     }
 
-    Role peerRole() {
+    @Override
+    public Role peerRole() {
         return peer.role();
     }
 
-    void cancel() {
+    @Override
+    public void cancel() {
         if (!(phase instanceof Idle)) {
             close();
             peer.send(new Cancel(stream));
@@ -212,44 +223,40 @@ public final class Inbound {
     private void review(StreamReceiver receiver) {
         if (receiver.isOver() && staged.failure() == DiscardReason.MALFORMED) {
             peer.drop("bad snapshot");
-        } else if (receiver.isOver() || (holdsTurn() && installation.isUnderWay())) {
+        } else if (receiver.isOver() || (holdsPermit() && installation.isUnderWay())) {
             close();
         } else if (receiver instanceof DeltaReceiver delta) {
-            reviewTurn(delta);
-            if (holdsTurn()) {
-                compaction.watch(stream, delta);
+            reviewPermit(delta);
+            if (holdsPermit()) {
+                methodSwitch.watch(stream, delta);
             }
         }
     }
 
     /** A depot's live stream that has fallen far behind is a backlog again, and no other should fetch it too. */
-    private void reviewTurn(DeltaReceiver delta) {
+    private void reviewPermit(DeltaReceiver delta) {
         if (peer.role() == Role.DEPOT && delta.isFarBehind()) {
-            if (!sink.permit().isTaken()) {
-                sink.permit().take(this, sink.permit().round());
+            if (!permit.isTaken()) {
+                permit.take(this, permit.round());
             }
-        } else if (holdsTurn() && !delta.hasBacklog()) {
-            sink.permit().release(this);
-            installation.compaction().onCaughtUp();
+        } else if (holdsPermit() && !delta.hasBacklog()) {
+            permit.release(this);
+            methodPolicy.onCaughtUp();
             env.changed();
         }
     }
 
-    private boolean mayAsk(boolean needsTurn) {
+    private boolean mayAsk(boolean needsPermit) {
         // Blocks of an ended stream may still be reaching the log, and a map without them would fetch them twice.
-        boolean mapIsSettled = !installation.isUnderWay()
-                && staged.isSettled()
-                && !sink.committer().isLoggingOrphans();
-        return mapIsSettled
-                && env.nowMillis() >= nextAskMillis
-                && (!needsTurn || sink.permit().isOpenTo(this));
+        boolean mapIsSettled = !installation.isUnderWay() && staged.isSettled() && !committer.isLoggingOrphans();
+        return mapIsSettled && env.nowMillis() >= nextAskMillis && (!needsPermit || permit.isOpenTo(this));
     }
 
     private void ask() {
         stream++;
         nextAskMillis = env.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
-        Resume resume = peer.isNeighbour() ? null : compaction.resumeFor(stream);
-        phase = new Asked(new SentRequest(sink.permit(), staged, resume), false, null);
+        Resume resume = peer.isNeighbour() ? null : methodSwitch.resumeFor(stream);
+        phase = new Asked(new SentRequest(permit, staged, resume), false, null);
         if (resume != null) {
             peer.send(resume);
         }
@@ -261,10 +268,10 @@ public final class Inbound {
     private void considerCompacting(Estimate estimate) {
         boolean isInDelta = phase instanceof Estimating || phase instanceof Receiving(DeltaReceiver _);
         MalformedException.unless(isInDelta, "an estimate that nobody asked for");
-        if (compaction.shouldSwitch(estimate)) {
+        if (methodSwitch.shouldSwitch(estimate)) {
             close();
         } else if (phase instanceof Estimating(var given)) {
-            phase = new Receiving(new DeltaReceiver(sink, peer, link, given));
+            phase = receiveDelta(given);
         }
     }
 
@@ -308,8 +315,8 @@ public final class Inbound {
             installation.stopWaitingForUpload();
             close();
         } else if ((stages || obtainableElsewhere > 0)
-                && !sink.permit().take(this, asked.request().turnRound())) {
-            // No cancel is sent, so the peer's lease keeps the delta possible until the turn comes.
+                && !permit.take(this, asked.request().permitRound())) {
+            // No cancel is sent, so the peer's lease keeps the delta possible until the permit is free.
             phase = new Idle(true);
             wakeAt(nextAskMillis);
         } else if (stages && !asked.request().stillDescribes(staged)) {
@@ -334,9 +341,9 @@ public final class Inbound {
         }
         switch (plan) {
             case DELTA ->
-                phase = compaction.askFirst(stream, given.verdict().missingWrites())
+                phase = methodSwitch.askFirst(stream, given.verdict().missingWrites())
                         ? new Estimating(given)
-                        : new Receiving(new DeltaReceiver(sink, peer, link, given));
+                        : receiveDelta(given);
             case SNAPSHOT -> phase = new Receiving(new SnapshotReceiver(env, installation, peer, given, continues));
             case TAIL -> phase = new Receiving(new TailReceiver(staged, peer, given));
             case DIVERGED -> {
@@ -346,11 +353,15 @@ public final class Inbound {
         }
     }
 
+    private Phase receiveDelta(VerdictReply given) {
+        return new Receiving(new DeltaReceiver(env, peer, given, link, committer, confirmations));
+    }
+
     private static boolean isBelowCutoff(@Nullable VerdictReply given) {
         return given != null && given.verdict().kind() == Verdict.Kind.BELOW_CUTOFF;
     }
 
-    private <T extends StreamReceiver> T intake(Class<T> kind) {
+    private <T extends StreamReceiver> T receiver(Class<T> kind) {
         if (phase instanceof Receiving(var receiver) && kind.isInstance(receiver)) {
             return kind.cast(receiver);
         }

@@ -12,14 +12,15 @@ import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
 import tideline.log.LogExtent;
+import tideline.sync.commit.Confirmations;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.PeerFrontier;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
-import tideline.sync.snapshot.SnapshotSender;
 import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
 import tideline.sync.wire.Message.Ack;
@@ -39,39 +40,62 @@ import tideline.sync.wire.Peer;
 
 /** The source's side of one link: judges each request, and runs the transfer that the verdict calls for. */
 public final class Outbound {
+    private sealed interface Phase {}
+
+    private record Idle() implements Phase {}
+
+    /** A request has no verdict yet. */
+    private record Judging(Request request, @Nullable Resume resume, CausalContext held, Inquiry inquiry)
+            implements Phase {
+        Judging with(Inquiry next) {
+            return new Judging(request, resume, held, next);
+        }
+    }
+
+    private record Sending(StreamSender<?> sender) implements Phase {}
+
+    /** Into the ancestry of the requester's clocks. There is at most one for each request. */
     private enum Inquiry {
         NOT_MADE,
         WAITING,
         ANSWERED
     }
 
-    /** A request that has no verdict yet. */
-    private record Pending(Request request, @Nullable Resume resume, CausalContext held) {}
-
-    private final Source source;
     private final Environment env;
     private final Peer peer;
     private final CommonHeads common;
+    private final SenderFactory senders;
+    private final CatchUpMethodRule methodRule;
+    private final Confirmations confirmations;
 
     /** Kept up only for a train, since a depot sends thousands of writers at a time. */
     private final PeerFrontier frontier;
 
+    private Phase phase = new Idle();
     private long stream;
+
+    /** It comes just before the request that it belongs to. */
     private @Nullable Resume resume;
-    private @Nullable Pending pending;
-    private Inquiry inquiry = Inquiry.NOT_MADE;
-    private @Nullable StreamSender sender;
+
     private @Nullable Verdict verdict;
     private @Nullable CatchUpMethod method;
     private @Nullable EstimateWanted estimateWanted;
     private boolean suspended;
 
-    public Outbound(Source source, Peer peer, CommonHeads common) {
-        this.source = source;
-        this.env = source.env();
+    public Outbound(
+            Environment env,
+            Peer peer,
+            CommonHeads common,
+            SenderFactory senders,
+            CatchUpMethodRule methodRule,
+            Confirmations confirmations) {
+        this.env = env;
         this.peer = peer;
         this.common = common;
-        this.frontier = new PeerFrontier(env);
+        this.senders = senders;
+        this.methodRule = methodRule;
+        this.confirmations = confirmations;
+        frontier = new PeerFrontier(env);
     }
 
     /** Version 2 would add a whole snapshot to what it has, and so keep the records that were deleted meanwhile. */
@@ -93,26 +117,27 @@ public final class Outbound {
                 close();
                 stream = request.stream();
                 frontier.peerHolds(request.newest());
-                pending = new Pending(
-                        request, resume != null && resume.stream() == stream ? resume : null, heldBy(request.newest()));
+                Resume resumed = resume != null && resume.stream() == stream ? resume : null;
+                phase = new Judging(request, resumed, heldBy(request.newest()), Inquiry.NOT_MADE);
                 resume = null;
-                inquiry = Inquiry.NOT_MADE;
                 pump();
             }
             case Ancestry ancestry -> {
-                MalformedException.unless(inquiry == Inquiry.WAITING, "lineage that nobody asked for");
+                if (!(phase instanceof Judging judging) || judging.inquiry() != Inquiry.WAITING) {
+                    throw new MalformedException("lineage that nobody asked for");
+                }
                 ancestry.clocks().forEach(env.lineage()::add);
-                inquiry = ancestry.last() ? Inquiry.ANSWERED : inquiry;
+                phase = ancestry.last() ? judging.with(Inquiry.ANSWERED) : phase;
                 pump();
             }
             case Ack ack -> {
-                if (sender != null) {
+                if (phase instanceof Sending(var sender)) {
                     sender.onAck(ack.messages());
                 }
             }
             case Cancel _ -> {
                 close();
-                source.leases().release(peer.name());
+                senders.cancel(peer);
             }
         }
     }
@@ -146,7 +171,7 @@ public final class Outbound {
     }
 
     public void announce(long logEnd) {
-        if (sender instanceof DeltaSender delta) {
+        if (phase instanceof Sending(DeltaSender delta)) {
             delta.announce(logEnd);
         }
     }
@@ -157,109 +182,100 @@ public final class Outbound {
      */
     public void suspend(boolean installing) {
         suspended = installing;
-        if (installing && sender instanceof DeltaSender) {
+        if (installing && phase instanceof Sending(DeltaSender _)) {
             end();
         }
     }
 
     public void pump() {
-        if (pending != null && !suspended && inquiry != Inquiry.WAITING) {
-            judge(pending.request(), pending.resume(), pending.held());
+        if (phase instanceof Judging judging && !suspended && judging.inquiry() != Inquiry.WAITING) {
+            judge(judging);
         }
-        if (sender != null && sender.isStuck()) {
-            end();
-        }
-        if (sender != null) {
-            sender.pump();
+        if (phase instanceof Sending(var sender)) {
+            if (sender.isStuck()) {
+                end();
+            } else {
+                sender.pump();
+            }
         }
     }
 
     public void renewLease() {
-        if (sender != null) {
+        if (phase instanceof Sending(var sender)) {
             sender.renewLease();
         }
     }
 
     public void close() {
-        if (sender != null) {
+        if (phase instanceof Sending(var sender)) {
             sender.close();
         }
-        sender = null;
-        pending = null;
-    }
-
-    public @Nullable Verdict verdict() {
-        return verdict;
-    }
-
-    public @Nullable CatchUpMethod method() {
-        return method;
+        phase = new Idle();
     }
 
     /** Whether the peer has shown, by taking a delta this far, that it holds all that came before a position. */
     public boolean isConfirmedThrough(long logPosition) {
         return method == CatchUpMethod.DELTA
-                && sender instanceof DeltaSender delta
+                && phase instanceof Sending(DeltaSender delta)
                 && delta.confirmedThrough() >= logPosition;
     }
 
     public void noteLoggedFromPeer(long writes) {
-        if (sender instanceof DeltaSender delta) {
+        if (phase instanceof Sending(DeltaSender delta)) {
             delta.noteLoggedFromPeer(writes);
         }
     }
 
     public long missingWrites() {
-        return sender == null ? 0 : sender.missingWrites();
+        return phase instanceof Sending(var sender) ? sender.missingWrites() : 0;
     }
 
-    public @Nullable Long etaSeconds() {
-        return sender == null ? null : sender.etaSeconds();
+    public ReplicaStatus.Outgoing describe() {
+        return new ReplicaStatus.Outgoing(
+                verdict == null ? null : verdict.kind(),
+                method,
+                missingWrites(),
+                phase instanceof Sending(var sender) ? sender.etaSeconds() : null);
     }
 
-    private void notePeerHolds(Consumer<CausalContext> credit) {
-        if (pending != null) {
-            credit.accept(pending.held());
-        } else if (sender instanceof DeltaSender delta) {
-            delta.notePeerHolds(credit);
+    private void notePeerHolds(Consumer<CausalContext> news) {
+        if (phase instanceof Judging judging) {
+            news.accept(judging.held());
+        } else if (phase instanceof Sending(DeltaSender delta)) {
+            delta.notePeerHolds(news);
         }
     }
 
     /** The verdict and the lease are one step on the loop, and so is truncation: neither can slip past the other. */
-    private void judge(Request request, @Nullable Resume resumed, CausalContext held) {
+    private void judge(Judging judging) {
+        Request request = judging.request();
+        CausalContext held = judging.held();
         LogExtent extent = env.log().extent();
-        if (inquiry == Inquiry.NOT_MADE) {
+        if (judging.inquiry() == Inquiry.NOT_MADE) {
             List<Tag> doubtful = doubtfulHeads(request, held, extent.newest());
             if (!doubtful.isEmpty()) {
-                inquiry = Inquiry.WAITING;
+                phase = judging.with(Inquiry.WAITING);
                 peer.send(new AncestryWanted(stream, doubtful));
                 return;
             }
         }
-        pending = null;
+        phase = new Idle();
         frontier.moveToEndOfLog();
-        source.confirmations().confirm(peer, held);
+        confirmations.confirm(peer, held);
         Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
-        long missing = given.missingWrites();
-        long relayed = obtainableElsewhere(missing, held);
-        TransferNeed need =
-                TransferNeed.of(given, held, resumed, extent, source.snapshots().mayCompact());
+        long relayed = obtainableElsewhere(given.missingWrites(), held);
+        TransferNeed need = TransferNeed.of(given, held, judging.resume(), extent, methodRule.allowsCompacting());
         if (need.plan() == TransferPlan.SNAPSHOT && !canSendSnapshot(peer, held, env)) {
             // It is told why when it dials again, once its own writes have been taken.
             peer.drop("it has fallen below the reclaimed map");
             return;
         }
-        sender = switch (need.plan()) {
-            case DELTA -> new DeltaSender(source, peer, frontier, stream, need, missing, extent.end());
-            case TAIL ->
-                new DeltaSender(
-                        source, peer, frontier, stream, need, need.held().countMissing(extent.newest()), extent.end());
-            case SNAPSHOT -> peer.isNeighbour() ? null : new SnapshotSender(source, peer, request, need, missing);
-            case DIVERGED -> null;
-        };
+        if (senders.start(peer, request, need, frontier) instanceof StreamSender<?> sender) {
+            phase = new Sending(sender);
+        }
         verdict = given;
         method = need.method();
-        if (resumed != null) {
+        if (judging.resume() != null) {
             peer.send(new PlanChosen(stream, need.plan()));
         }
         env.report(new ReplicaEvent.VerdictGiven(peer.name(), given));
@@ -271,13 +287,12 @@ public final class Outbound {
         if (peer.isNeighbour()) {
             return 0;
         }
-        long relayed = missing - held.countMissing(source.confirmations().written());
+        long relayed = missing - held.countMissing(confirmations.written());
         if (!env.settings().hasNeighbours()) {
             return relayed;
         }
         // A whole yard's only copies may be in this stream, and are not held up for the sake of a few others.
-        long atOtherDepots =
-                Math.min(relayed, held.countMissing(source.confirmations().heldByDepots()));
+        long atOtherDepots = Math.min(relayed, held.countMissing(confirmations.heldByDepots()));
         return atOtherDepots > env.tuning().liveWrites() ? atOtherDepots : 0;
     }
 
@@ -316,9 +331,7 @@ public final class Outbound {
         boolean isIdle = estimateWanted == null;
         estimateWanted = wanted;
         if (isIdle) {
-            var rule = new CatchUpMethodRule(
-                    source.scheduler(), source.snapshots(), env.tuning().longestDeltaMillis());
-            rule.decide(peer, heldBy(wanted.newest()), wanted, answer -> {
+            methodRule.decide(peer, heldBy(wanted.newest()), wanted, answer -> {
                 EstimateWanted latest = Objects.requireNonNull(estimateWanted);
                 estimateWanted = null;
                 if (latest.stream() == answer.stream()) {

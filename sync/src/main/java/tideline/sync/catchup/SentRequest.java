@@ -6,12 +6,12 @@ import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.wire.Message.Resume;
 
 /**
- * What a request rested on. Another link may change the turn or the staged transfer before the answer comes.
+ * What a request rested on. Another link may change the permit or the staged transfer before the answer comes.
  *
  * @param resume what went before the request, if anything did
  */
 record SentRequest(
-        long turnRound,
+        long permitRound,
         long stagedGeneration,
         long stagedEntries,
         @Nullable Resume resume) {

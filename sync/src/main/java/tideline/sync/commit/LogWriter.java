@@ -3,6 +3,7 @@ package tideline.sync.commit;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
@@ -114,6 +115,12 @@ final class LogWriter {
             ClockMap parents = own.meet(logged);
             env.lineage().add(new Clock(clock, env.name(), parents.heads()));
         }
+        long loggedTick = logged.tickOf(clock);
+        Invariant.require(
+                loggedTick == lastTick,
+                "the log has %d writes of this clock's %d, so a tag could name two",
+                loggedTick,
+                lastTick);
         return env.store().prepare(preconditions::admit, env.name(), new Tag(clock, lastTick + 1), wallMillis);
     }
 

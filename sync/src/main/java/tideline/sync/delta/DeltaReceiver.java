@@ -8,10 +8,11 @@ import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
+import tideline.clock.TickRanges;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.sync.catchup.Inbound;
-import tideline.sync.catchup.Sink;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.RemoteBatch;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -36,6 +37,20 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     private static final int TINY_RAW_BYTES = 8 << 10;
 
+    /** The rest of the link, as far as a delta concerns it. */
+    public interface Listener {
+        /** As of the peer's last heartbeat. */
+        long announcedEnd();
+
+        /** The peer has sent these writes. */
+        void onSent(TickRanges ranges);
+
+        /** The peer's log before {@code through} is durable here, before {@code logEnd}. */
+        void onLogged(long through, long logEnd);
+
+        void onCounted(long freshWrites, long duplicates);
+    }
+
     private sealed interface Checked {}
 
     private record Sound(List<Block> blocks) implements Checked {}
@@ -58,10 +73,11 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         }
     }
 
-    private final Sink sink;
+    private final GroupCommitter committer;
+    private final Confirmations confirmations;
     private final Environment env;
     private final Peer peer;
-    private final Inbound.Link link;
+    private final Listener link;
     private final VerdictReply reply;
     private final ReceiveWindow window;
     private final EtaEstimator eta;
@@ -80,9 +96,16 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private boolean begun;
     private boolean closed;
 
-    public DeltaReceiver(Sink sink, Peer peer, Inbound.Link link, VerdictReply reply) {
-        this.sink = sink;
-        this.env = sink.env();
+    public DeltaReceiver(
+            Environment env,
+            Peer peer,
+            VerdictReply reply,
+            Listener link,
+            GroupCommitter committer,
+            Confirmations confirmations) {
+        this.env = env;
+        this.committer = committer;
+        this.confirmations = confirmations;
         this.peer = peer;
         this.link = link;
         this.reply = reply;
@@ -90,7 +113,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         eta = new EtaEstimator(env.nowMillis(), reply.verdict().missingWrites());
         applyRate = new ApplyRate(env.host().processors(), env.nowMillis());
         if (reply.verdict().missingWrites() > 0) {
-            sink.counters().deltasReceived++;
+            env.counters().deltasReceived++;
         }
     }
 
@@ -164,7 +187,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     public void close() {
         closed = true;
         arrivals.clear();
-        sink.committer().dropOrphans();
+        committer.dropOrphans();
     }
 
     private static long rawBytes(Writes writes) {
@@ -193,10 +216,10 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
             Arrival first = arrivals.remove();
             switch (next) {
                 case Sound(var blocks) -> {
-                    blocks.forEach(block -> link.sent(block.ranges()));
+                    blocks.forEach(block -> link.onSent(block.ranges()));
                     var batch =
                             new RemoteBatch(this, blocks, first.backlog, outcome -> onLogged(first, blocks, outcome));
-                    sink.committer().deliver(batch);
+                    committer.deliver(batch);
                 }
                 case Unsound(var problem) -> peer.drop(problem);
             }
@@ -213,10 +236,10 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
                 sampledBytes += arrival.sizeBytes;
                 sampledWrites += Blocks.writeCount(fresh) + duplicates;
                 // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
-                sink.confirmations().confirm(peer, sink.confirmations().ownPartOf(blocks));
+                confirmations.confirm(peer, confirmations.ownPartOf(blocks));
                 if (!closed) {
                     loggedThrough = arrival.through;
-                    link.logged(arrival.through, logEnd);
+                    link.onLogged(arrival.through, logEnd);
                     if (!hasBacklog() && !isFarBehind()) {
                         loggedWritesWhenLevel = loggedWrites;
                     }
@@ -231,12 +254,12 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     }
 
     private void count(List<Block> fresh, long duplicates) {
-        LinkCounters counters = sink.counters();
+        LinkCounters counters = env.counters();
         long writes = Blocks.writeCount(fresh);
         loggedWrites += writes;
         counters.writesReceived += writes;
         counters.duplicates += duplicates;
-        link.counted(writes, duplicates);
+        link.onCounted(writes, duplicates);
         long stamp = fresh.stream().mapToLong(Block::highestStamp).max().orElse(0);
         long aheadMillis = Stamps.millis(stamp) - env.loop().wallMillis();
         boolean leaps = Stamps.millis(stamp) - Stamps.millis(counters.highestStampReceived) > STAMPS_AHEAD_MILLIS;

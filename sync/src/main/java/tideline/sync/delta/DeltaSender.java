@@ -6,108 +6,123 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.base.Invariant;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.sync.catchup.Source;
+import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
+import tideline.sync.retention.LogMaintenance;
 import tideline.sync.stream.EtaEstimator;
-import tideline.sync.stream.SendWindow;
 import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
 import tideline.sync.wire.Message.Writes;
-import tideline.sync.wire.Peer;
 
 /**
  * Sends a peer what it lacks of the log, in log order, for as long as the link lasts. Catching up and streaming live
  * are this one loop, so there is no handover in which a write could be missed or sent twice.
  */
-public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
+public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements LiveBroadcast.Follower {
     /** Between a live stream's reads, so that small writes share a block and an fsync. */
     private static final long REST_MILLIS = 40;
 
     /** With no more than so many messages left, a stream is sent whatever the queue. */
     private static final long UNSCHEDULED_READS = 2;
 
-    private record Note(long through, long writes, ClockMap ownWrites) {}
+    /** @param through the position up to which the peer has the log, once it confirms this message */
+    record Sent(long through, long writes, ClockMap ownWrites) {}
 
-    private final Source source;
-    private final Environment env;
-    private final Peer peer;
+    private enum Phase {
+        /** Sends as soon as there is something to send, and room for it. */
+        READY,
+        /** A lane is reading the log, or mending it. */
+        READING,
+        /** The log has been cut ahead of the stream. */
+        STUCK,
+        CLOSED
+    }
+
+    private final LiveBroadcast broadcast;
+    private final Confirmations confirmations;
+    private final LogMaintenance logMaintenance;
     private final PeerFrontier frontier;
-    private final long stream;
-    private final boolean followsFeed;
+    private final PeerWrites peerWrites;
+    private final boolean followsBroadcast;
 
     /** A tail is only staged, and may be thrown away, so confirming it makes no write safe. */
     private final boolean isLoggedByPeer;
 
-    private final SendWindow<Note> window;
+    /** Where the log ended at the verdict. All before it is the backlog. */
     private final long verdictEnd;
+
     private final EtaEstimator eta;
     private final ReadSize readSize;
-    private final PeerWrites coverage;
-    private long position;
-    private long reportedThrough;
-    private long announcedEnd;
+    private Phase phase = Phase.READY;
+
+    // Positions in the log. Once a message has gone, confirmedThrough <= reportedThrough <= position <= the log's end.
     private long confirmedThrough;
-    private long confirmedMillis;
+    private long reportedThrough = -1;
+    private long position;
+
+    /** The position in the last heartbeat. The peer is not current until it hears that it has all before this. */
+    private long announcedEnd;
+
+    /** The verdict's count, less what has been confirmed. It falls below zero once the stream is live. */
     private long unconfirmedBacklog;
+
+    /** Writes that have lengthened the log since the verdict, and that will not be sent because the peer sent them. */
     private long loggedFromPeer;
+
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean hasBeenLive;
+
+    /** Whether the last confirmation left the peer more than a live stream's worth behind. */
     private boolean lagging;
-    private boolean mayHoldLease = true;
-    private boolean reading;
-    private boolean stuck;
-    private boolean closed;
 
     public DeltaSender(
-            Source source,
-            Peer peer,
-            PeerFrontier frontier,
-            long stream,
+            Environment env,
+            Outlet outlet,
             TransferNeed need,
-            long missingWrites,
-            long verdictEnd) {
-        this.source = source;
-        this.env = source.env();
-        this.peer = peer;
+            PeerFrontier frontier,
+            LiveBroadcast broadcast,
+            Confirmations confirmations,
+            LogMaintenance logMaintenance) {
+        super(env, outlet);
+        this.broadcast = broadcast;
+        this.confirmations = confirmations;
+        this.logMaintenance = logMaintenance;
         this.frontier = frontier;
-        this.stream = stream;
-        coverage = new PeerWrites(need.held());
+        peerWrites = new PeerWrites(need.held());
         isLoggedByPeer = need.plan() == TransferPlan.DELTA;
-        followsFeed = env.isDepot() && peer.role() == Role.TRAIN;
-        window = new SendWindow<>(env.tuning().minWindowBytes());
+        followsBroadcast = env.isDepot() && peer.role() == Role.TRAIN;
         readSize = new ReadSize(env.tuning().readBytes());
-        this.verdictEnd = verdictEnd;
+        verdictEnd = need.logEnd();
         announcedEnd = verdictEnd;
         position = env.log().find(need.held());
-        reportedThrough = -1;
         confirmedThrough = position;
-        confirmedMillis = env.nowMillis();
-        unconfirmedBacklog = missingWrites;
-        eta = new EtaEstimator(confirmedMillis, missingWrites);
-        if (followsFeed) {
-            source.broadcast().follow(this);
+        unconfirmedBacklog = need.missingWrites();
+        eta = new EtaEstimator(env.nowMillis(), unconfirmedBacklog);
+        if (followsBroadcast) {
+            broadcast.follow(this);
         }
         renewLease();
     }
 
     /** The peer turns out to hold more. */
-    public void notePeerHolds(Consumer<CausalContext> credit) {
-        coverage.notePeerHolds(credit);
+    public void notePeerHolds(Consumer<CausalContext> news) {
+        peerWrites.notePeerHolds(news);
     }
 
     /** The log has grown by writes that need not go back, unless a feed that is shared by all trains echoes them. */
     public void noteLoggedFromPeer(long writes) {
-        loggedFromPeer += followsFeed ? 0 : writes;
+        loggedFromPeer += followsBroadcast ? 0 : writes;
     }
 
     /** The peer holds all that the log has, or had, before this position. */
@@ -123,10 +138,10 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
 
     @Override
     public void pump() {
-        if (reading || stuck || closed || !window.hasRoom() || !peer.isWritable()) {
+        if (phase != Phase.READY || !hasRoom()) {
             return;
         }
-        long end = followsFeed ? source.broadcast().end() : env.log().extent().end();
+        long end = followsBroadcast ? broadcast.end() : env.log().extent().end();
         boolean backlog = end - position > env.tuning().liveWrites();
         // A few writes can be many bytes, and the link is filled by bytes.
         boolean isScheduled = backlog
@@ -134,13 +149,12 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
                         > UNSCHEDULED_READS * env.tuning().readBytes();
         if (!isScheduled) {
             hasBeenLive = true;
-            source.scheduler().finish(this);
+            leaveQueue(false);
         }
         if (position >= end) {
             reportProgress();
-        } else if ((backlog || env.nowMillis() >= restUntilMillis)
-                && (!isScheduled || source.scheduler().admits(this))) {
-            if ((backlog && !hasBeenLive) || !sendBeat()) {
+        } else if ((backlog || env.nowMillis() >= restUntilMillis) && (!isScheduled || isAdmitted())) {
+            if ((backlog && !hasBeenLive) || !sendBroadcast()) {
                 read(end, backlog);
             }
         }
@@ -159,17 +173,17 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
     @Override
     public void onAck(long messages) {
         if (!window.isOpen() && unconfirmedBacklog > 0) {
-            source.counters().deltasSent++;
+            env.counters().deltasSent++;
         }
-        confirmedMillis = env.nowMillis();
-        window.confirm(messages, confirmedMillis, note -> {
-            confirmedThrough = note.through();
-            unconfirmedBacklog -= note.writes();
-            source.confirmations().confirm(peer, isLoggedByPeer ? note.ownWrites() : ClockMap.EMPTY);
+        noteProgress();
+        window.confirm(messages, env.nowMillis(), sent -> {
+            confirmedThrough = sent.through();
+            unconfirmedBacklog -= sent.writes();
+            confirmations.confirm(peer, isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY);
         });
         // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
         lagging = env.log().extent().end() - confirmedThrough > env.tuning().liveWrites();
-        eta.note(confirmedMillis, missingWrites());
+        eta.note(env.nowMillis(), missingWrites());
         renewLease();
         pump();
     }
@@ -177,37 +191,16 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
     @Override
     public void renewLease() {
         boolean catchingUp = unconfirmedBacklog > 0 && confirmedThrough < verdictEnd;
-        if (!catchingUp && !lagging) {
-            // Only once: a clone has the same name, and may be catching up beside this peer.
-            if (mayHoldLease) {
-                source.leases().release(peer.name());
-            }
-            mayHoldLease = false;
-        } else if (env.nowMillis() - confirmedMillis < STALL_MILLIS
-                || source.scheduler().isQueued(this)) {
-            source.leases().hold(peer.name(), confirmedThrough);
-            mayHoldLease = true;
+        if (catchingUp || lagging) {
+            leaseFrom(confirmedThrough, false);
+        } else {
+            releaseLease();
         }
     }
 
     @Override
     public boolean isStuck() {
-        return stuck;
-    }
-
-    @Override
-    public Peer peer() {
-        return peer;
-    }
-
-    @Override
-    public long stream() {
-        return stream;
-    }
-
-    @Override
-    public long confirmedBytes() {
-        return window.confirmedBytes();
+        return phase == Phase.STUCK;
     }
 
     @Override
@@ -222,7 +215,7 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
 
     @Override
     public boolean isReading() {
-        return reading;
+        return phase == Phase.READING;
     }
 
     @Override
@@ -241,22 +234,22 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
 
     @Override
     public void close() {
-        closed = true;
-        source.scheduler().interrupt(this);
-        if (followsFeed) {
-            source.broadcast().unfollow(this);
+        phase = Phase.CLOSED;
+        leaveQueue(true);
+        if (followsBroadcast) {
+            broadcast.unfollow(this);
         }
     }
 
     /** The usual step of a train that keeps up: no read, no other thread, and no work for each writer. */
-    private boolean sendBeat() {
-        if (!(followsFeed
+    private boolean sendBroadcast() {
+        if (!(followsBroadcast
                 && isLoggedByPeer
-                && source.broadcast().beatFor(frontier, position) instanceof BroadcastBatch batch)) {
+                && broadcast.beatFor(frontier, position) instanceof BroadcastBatch batch)) {
             return false;
         }
         position = batch.next();
-        coverage.sentThrough(Objects.requireNonNull(batch.newest()));
+        peerWrites.sentThrough(Objects.requireNonNull(batch.newest()));
         if (!batch.blocks().isEmpty()) {
             send(batch.blocks(), batch.ownWrites());
         }
@@ -265,19 +258,19 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
     }
 
     private void read(long end, boolean backlog) {
-        reading = true;
-        CausalContext held = coverage.lend();
+        phase = Phase.READING;
+        CausalContext held = peerWrites.lend();
         Supplier<LogRead> stretch = stretchUpTo(end, held);
-        boolean allowsEcho = followsFeed && source.broadcast().allowsEcho();
-        BlockPacker packer = new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && !followsFeed);
+        boolean allowsEcho = followsBroadcast && broadcast.allowsEcho();
+        BlockPacker packer =
+                new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && !followsBroadcast);
         env.loop()
                 .offload(
                         backlog ? Lane.BULK : Lane.LIVE,
-                        () -> packer.pack(stretch.get(), held, source.confirmations()),
+                        () -> packer.pack(stretch.get(), held, confirmations),
                         batch -> {
-                            reading = false;
-                            if (!closed) {
-                                coverage.takeBack();
+                            if (endReading()) {
+                                peerWrites.takeBack();
                                 onRead(batch, end);
                             }
                         });
@@ -288,10 +281,10 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
         long from = position;
         OptionalLong cutEnd = peer.cutMessageEndAfter(from);
         long stop = Math.min(end, cutEnd.orElse(end));
-        if (followsFeed && source.broadcast().beatsBetween(from, stop) instanceof LogRead.Found beats) {
+        if (followsBroadcast && broadcast.beatsBetween(from, stop) instanceof LogRead.Found beats) {
             return () -> beats;
         }
-        long limit = followsFeed ? Math.min(stop, source.broadcast().nextBeat(from)) : stop;
+        long limit = followsBroadcast ? Math.min(stop, broadcast.nextBeat(from)) : stop;
         int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes();
         return () -> env.log().read(from, limit, held, bytes);
     }
@@ -304,45 +297,52 @@ public final class DeltaSender implements StreamSender, LiveBroadcast.Follower {
                     send(blocks, batch.ownWrites());
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());
                 }
-                if (position >= end && !followsFeed) {
+                if (position >= end && !followsBroadcast) {
                     restUntilMillis = env.nowMillis() + REST_MILLIS;
                     env.loop().schedule(REST_MILLIS, this::pump);
                 }
                 pump();
             }
             case LogRead.Gone() -> {
-                source.counters().leasesBroken++;
+                env.counters().leasesBroken++;
                 env.report(new ReplicaEvent.LeaseBroken(peer.name()));
-                stuck = true;
+                phase = Phase.STUCK;
                 env.changed();
             }
             case LogRead.Damaged damage -> {
-                reading = true;
-                source.logMaintenance().mend(damage, () -> {
-                    reading = false;
+                phase = Phase.READING;
+                logMaintenance.mend(damage, () -> {
+                    endReading();
                     pump();
                 });
             }
         }
     }
 
+    /** False if the stream was closed meanwhile. */
+    private boolean endReading() {
+        phase = phase == Phase.READING ? Phase.READY : phase;
+        return phase == Phase.READY;
+    }
+
     /** Tells the peer that it lacked nothing in a stretch of log, but no more often than it is waiting to hear. */
     private void reportProgress() {
-        if (window.hasRoom() && !stuck && position > reportedThrough && reportedThrough < announcedEnd) {
+        if (window.hasRoom() && !isStuck() && position > reportedThrough && reportedThrough < announcedEnd) {
             send(List.of(), ClockMap.EMPTY);
         }
     }
 
     private void send(List<Block> blocks, ClockMap ownWrites) {
+        Invariant.require(position <= env.log().extent().end(), "a stream at %d has passed the durable log", position);
         long writes = Blocks.writeCount(blocks);
         List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
         boolean backlog = env.log().extent().end() - position > env.tuning().liveWrites();
         window.sent(
                 bytes.stream().mapToLong(block -> block.length).sum(),
                 env.nowMillis(),
-                new Note(position, writes, ownWrites));
+                new Sent(position, writes, ownWrites));
         reportedThrough = position;
-        source.counters().writesSent += writes;
-        peer.send(new Writes(stream, position, backlog, bytes));
+        env.counters().writesSent += writes;
+        peer.send(new Writes(stream(), position, backlog, bytes));
     }
 }

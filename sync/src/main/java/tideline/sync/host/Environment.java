@@ -8,6 +8,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.store.api.Store;
+import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -20,12 +21,18 @@ import tideline.sync.model.SyncTuning;
  *     waiting for, and so need not know who they are.
  */
 public record Environment(
-        ReplicaSettings settings, Host host, Storage storage, Runnable onChange, long wallOffsetMillis) {
+        ReplicaSettings settings,
+        Host host,
+        Storage storage,
+        LinkCounters counters,
+        Runnable onChange,
+        long wallOffsetMillis) {
     public Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange) {
         this(
                 settings,
                 host,
                 storage,
+                new LinkCounters(),
                 onChange,
                 host.loop().wallMillis() - host.loop().nowMillis());
     }

@@ -17,6 +17,9 @@ public interface Loop {
     /** Since 1970. May be wrong, and may jump. */
     long wallMillis();
 
+    /** @throws IllegalStateException unless this is the loop's thread */
+    void requireCurrent();
+
     /** Runs a task on the loop, never within this call. */
     void schedule(long delayMillis, Runnable task);
 

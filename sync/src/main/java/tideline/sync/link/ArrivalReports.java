@@ -1,6 +1,5 @@
 package tideline.sync.link;
 
-import tideline.sync.catchup.Inbound;
 import tideline.sync.host.Environment;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Peer;
@@ -28,11 +27,9 @@ final class ArrivalReports {
         this.peer = peer;
     }
 
-    /** Counts only while there is a backlog, since a depot measures nothing else. */
-    void onBytes(int count, Inbound inbound) {
-        boolean hasBacklog =
-                inbound.holdsTurn() || inbound.missingWrites() > env.tuning().liveWrites();
-        if (!hasBacklog || !peer.canTake(Arrived.class)) {
+    /** Only while there is a backlog, since a depot measures nothing else. */
+    void onBytes(int count) {
+        if (!peer.canTake(Arrived.class)) {
             return;
         }
         arrivedHere += count;

@@ -2,20 +2,27 @@ package tideline.sync.link;
 
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
+import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
-import tideline.sync.topology.LinkManager;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.CommonHeads;
+import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.MembershipUpdate;
+import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
@@ -24,19 +31,79 @@ import tideline.sync.wire.Peer;
 
 /**
  * One connection, from its handshake to its end. Both ends say hello; the dialler, if it still wants the link, sends
- * its map; the other answers with its own; and each says what it holds of the other's. Then a {@link Session} starts.
+ * its map; the other answers with its own; and each says what it holds of the other's. Then the link is up.
  *
- * <p>Whatever a peer sends, the worst that it can cost is this link.
+ * <pre>
+ * AwaitingHello -> Greeted -> AwaitingMap -> AwaitingCommon -> Established    (the end that dialled)
+ * AwaitingHello -> Greeted ----------------> AwaitingCommon -> Established    (the end that accepted)
+ * </pre>
+ *
+ * <p>It may close in any phase, and then stays in that one. Whatever a peer sends, the worst that it can cost is this link.
  */
 public final class Link implements Connection.Listener, Peer {
-    public static final long SILENCE_MILLIS = 10_000;
-
     /** A peer may keep talking and never finish its handshake. */
     private static final long HANDSHAKE_MILLIS = 60_000;
 
-    private final Parts parts;
+    /** Longer than two missed heartbeats. A link that is silent for this long is worked around before it is down. */
+    public static final long UNANSWERED_MILLIS = 2_500;
+
+    /** Whoever keeps all of a replica's links. */
+    public interface Owner {
+        boolean isRestoring();
+
+        void onGreeted(Link link);
+
+        /** A {@link WaitWanted} or a {@link WaitQuoted}, which take the place of the maps. */
+        void onEnquiry(Link link, Message enquiry);
+
+        /** Whether a link that the peer dialled may go on. */
+        boolean makeRoomFor(Link accepted);
+
+        /** Nothing may be sent until {@link #onUp}. */
+        Handler startSession(Link link, Handshake handshake);
+
+        void onUp(Link link, Handshake handshake);
+
+        void onRefused(Link link);
+
+        void onClosed(Link link, String reason);
+    }
+
+    /** Takes over a link that is up. */
+    public interface Handler {
+        void on(Message message);
+
+        void onWritable();
+
+        /** Whether the peer is sending a backlog, and so wants to know how fast its bytes arrive. */
+        boolean isTakingBacklog();
+
+        /** See {@link Peer#followers}. */
+        int followers();
+    }
+
+    /** What the two ends told each other. */
+    public record Handshake(MapAnnouncement sent, MapAnnouncement received, CommonHeads common) {}
+
+    private sealed interface Phase {}
+
+    private record AwaitingHello() implements Phase {}
+
+    private sealed interface Known extends Phase {
+        Hello hello();
+    }
+
+    /** The dialler has yet to choose this connection, among those that have said hello. */
+    private record Greeted(Hello hello) implements Known {}
+
+    private record AwaitingMap(Hello hello, MapAnnouncement sent) implements Known {}
+
+    private record AwaitingCommon(Hello hello, MapAnnouncement sent, MapAnnouncement received) implements Known {}
+
+    private record Established(Hello hello, Handler handler) implements Known {}
+
     private final Environment env;
-    private final LinkManager links;
+    private final Owner owner;
     private final @Nullable String address;
     private final boolean isNeighbour;
     private final Codec codec = new Codec();
@@ -44,62 +111,49 @@ public final class Link implements Connection.Listener, Peer {
     private final ArrivalReports arrivals;
     private final MembershipExchange membership;
     private final long openedMillis;
-    private @Nullable Connection connection;
+    private final Connection connection;
+    private Phase phase = new AwaitingHello();
     private long heardMillis;
     private boolean answered;
-    private @Nullable Hello hello;
-    private @Nullable MapAnnouncement mapSent;
-    private @Nullable MapAnnouncement mapReceived;
-    private @Nullable Session session;
     private boolean closed;
 
     /**
      * @param address null if the peer dialled
      * @param isNeighbour settled by how the peer was reached, since a certificate proves a name and not a role
+     * @param connect gives the connection that this link will listen to
      */
     public Link(
-            Parts parts, LinkManager links, PayloadPrefixes prefixes, @Nullable String address, boolean isNeighbour) {
-        this.parts = parts;
-        this.env = parts.env();
-        this.links = links;
+            Environment env,
+            Owner owner,
+            FleetMembership fleet,
+            PayloadPrefixes prefixes,
+            @Nullable String address,
+            boolean isNeighbour,
+            Function<Connection.Listener, Connection> connect) {
+        this.env = env;
+        this.owner = owner;
         this.address = address;
         this.isNeighbour = isNeighbour;
         resumption = new PayloadResumption(env, prefixes, this, codec);
         arrivals = new ArrivalReports(env, this);
-        membership = new MembershipExchange(parts.fleet(), this, address);
+        membership = new MembershipExchange(fleet, this, address);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
+        connection = connect.apply(this);
     }
 
-    public void open(Connection opened) {
-        connection = opened;
-        var settings = env.settings();
-        send(new Hello(settings.linkVersion(), settings.name(), settings.role(), parts.instance(), membership.told()));
+    /** @param instance random at each start of this replica */
+    public void sayHello(long instance) {
+        ReplicaSettings settings = env.settings();
+        send(new Hello(settings.linkVersion(), settings.name(), settings.role(), instance, membership.told()));
     }
 
-    ArrivalReports arrivals() {
-        return arrivals;
-    }
-
-    void tellMembership() {
-        membership.tellIfChanged();
-    }
-
-    /** Pools what the two know of their fleet, or else ends the link. */
-    boolean join(Membership their) {
-        if (!admit(their)) {
-            return false;
-        }
-        membership.join(their);
-        return true;
-    }
-
-    /** The dialler's choice of this connection, among those that have said hello. */
+    /** The dialler's choice of this connection. */
     public void proceed() {
-        ClockMap newest = env.newest();
-        boolean needsSnapshot = mapReceived != null && env.isBelowCutoff(env.causalContext(mapReceived.newest()));
-        mapSent = new MapAnnouncement(newest, links.isRestoring(), true, needsSnapshot);
-        send(mapSent);
+        if (!(phase instanceof Greeted(var hello))) {
+            throw new IllegalStateException("a link cannot proceed from " + phase);
+        }
+        phase = new AwaitingMap(hello, sendFirstMap(false));
     }
 
     public @Nullable String address() {
@@ -107,20 +161,25 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     public @Nullable Hello hello() {
-        return hello;
+        return phase instanceof Known known ? known.hello() : null;
     }
 
-    public @Nullable Session session() {
-        return session;
-    }
-
+    /** Whether this end has sent its map, so that the link is up or is about to be. */
     public boolean hasProceeded() {
-        return mapSent != null;
+        return !(phase instanceof AwaitingHello || phase instanceof Greeted);
+    }
+
+    public boolean hasBeenUp() {
+        return phase instanceof Established;
     }
 
     /** Whether anything at all has come back, which on a black-holed route nothing does. */
     public boolean isAnswered() {
         return answered;
+    }
+
+    public boolean isAnswering() {
+        return silentMillis() < UNANSWERED_MILLIS;
     }
 
     public long heardMillis() {
@@ -136,7 +195,7 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     public void dropIfSilent() {
-        if (silentMillis() >= SILENCE_MILLIS || (session == null && ageMillis() >= HANDSHAKE_MILLIS)) {
+        if (silentMillis() >= Heartbeat.SILENCE_MILLIS || (!hasBeenUp() && ageMillis() >= HANDSHAKE_MILLIS)) {
             drop("it fell silent");
         }
     }
@@ -146,14 +205,18 @@ public final class Link implements Connection.Listener, Peer {
         onRefused(reason);
     }
 
+    void tellMembership() {
+        membership.tellIfChanged();
+    }
+
     @Override
     public String name() {
-        return Objects.requireNonNull(hello).name();
+        return Objects.requireNonNull(hello()).name();
     }
 
     @Override
     public Role role() {
-        return Objects.requireNonNull(hello).role();
+        return Objects.requireNonNull(hello()).role();
     }
 
     @Override
@@ -163,7 +226,7 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public int followers() {
-        return session != null && session.neighbouring().peerPlace() instanceof TreePlace place ? place.followers() : 0;
+        return phase instanceof Established up ? up.handler().followers() : 0;
     }
 
     @Override
@@ -173,10 +236,11 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public void send(Message message) {
-        if (connection != null && !closed) {
+        env.loop().requireCurrent();
+        if (!closed) {
             byte[][] frame = resumption.encode(message);
             for (byte[] part : frame) {
-                parts.sink().counters().bytesSent += part.length;
+                env.counters().bytesSent += part.length;
             }
             connection.send(frame);
         }
@@ -184,7 +248,7 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public boolean isWritable() {
-        return connection != null && connection.isWritable();
+        return connection.isWritable();
     }
 
     @Override
@@ -194,7 +258,7 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public OptionalLong linkBytesPerSecond() {
-        return Objects.requireNonNull(connection).linkBytesPerSecond();
+        return connection.linkBytesPerSecond();
     }
 
     @Override
@@ -208,16 +272,11 @@ public final class Link implements Connection.Listener, Peer {
             return;
         }
         closed = true;
-        if (connection != null) {
-            connection.close();
+        connection.close();
+        if (hasBeenUp()) {
+            resumption.onLinkDown(connection.partialFrame());
         }
-        long undeliveredWrites = 0;
-        if (session != null) {
-            resumption.onLinkDown(Objects.requireNonNull(connection).partialFrame());
-            undeliveredWrites = session.close();
-            env.report(new ReplicaEvent.LinkDown(name(), reason));
-        }
-        links.onClosed(this, reason, undeliveredWrites);
+        owner.onClosed(this, reason);
     }
 
     @Override
@@ -226,9 +285,12 @@ public final class Link implements Connection.Listener, Peer {
         dropIfSilent();
         heardMillis = env.nowMillis();
         answered = true;
-        parts.sink().counters().bytesReceived += count;
-        if (session != null && !closed && role() == Role.DEPOT) {
-            arrivals.onBytes(count, session.inbound());
+        env.counters().bytesReceived += count;
+        if (phase instanceof Established up
+                && !closed
+                && role() == Role.DEPOT
+                && up.handler().isTakingBacklog()) {
+            arrivals.onBytes(count);
         }
     }
 
@@ -238,17 +300,10 @@ public final class Link implements Connection.Listener, Peer {
             return;
         }
         try {
-            Message message = resumption.decode(frame);
-            if (message instanceof Refusal refusal) {
-                onRefused("it says: " + refusal.printable());
-            } else if (session != null) {
-                session.on(message);
-            } else {
-                handshake(message);
-            }
+            on(resumption.decode(frame));
         } catch (MalformedException e) {
             String problem = "it broke the protocol: " + e.getMessage();
-            if (session == null) {
+            if (!hasBeenUp()) {
                 refuse(problem);
             }
             drop(problem);
@@ -257,8 +312,8 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public void onWritable() {
-        if (session != null && !closed) {
-            session.outbound().pump();
+        if (phase instanceof Established up && !closed) {
+            up.handler().onWritable();
         }
     }
 
@@ -267,34 +322,31 @@ public final class Link implements Connection.Listener, Peer {
         drop(reason);
     }
 
-    private void handshake(Message message) {
-        if (message instanceof Hello first && hello == null) {
-            hello = first;
-            greet(first);
-        } else if (message instanceof MapAnnouncement announcement
-                && hello != null
-                && mapReceived == null
-                && hasProceeded() == (address != null)) {
-            mapReceived = announcement;
-            answer(hello, announcement);
-        } else if (message instanceof WaitWanted wanted && hello != null && !hasProceeded()) {
-            links.quoteWait(this, wanted);
-        } else if (message instanceof WaitQuoted quote && hello != null && !hasProceeded()) {
-            links.onWaitQuoted(this, quote);
-        } else if (message instanceof CommonHeads common && mapSent != null && mapReceived != null) {
-            session = new Session(parts, links, this, resumption, mapSent, mapReceived, common);
-            tellMembership();
-            resumption.onLinkUp();
-            env.report(new ReplicaEvent.LinkUp(name(), role(), version()));
-            links.onUp(session, mapSent, common);
-        } else {
-            throw new MalformedException("handshake out of order");
+    private void on(Message message) {
+        if (message instanceof Refusal refusal) {
+            onRefused("it says: " + refusal.printable());
+            return;
+        }
+        switch (phase) {
+            case AwaitingHello _ -> greet(expect(Hello.class, message));
+            case Greeted _
+            when message instanceof WaitWanted || message instanceof WaitQuoted -> owner.onEnquiry(this, message);
+            case Greeted(var hello) -> accept(hello, expect(MapAnnouncement.class, message));
+            case AwaitingMap(var hello, var sent) -> {
+                MapAnnouncement theirs = expect(MapAnnouncement.class, message);
+                if (join(hello.membership())) {
+                    answer(new AwaitingCommon(hello, sent, theirs));
+                }
+            }
+            case AwaitingCommon awaiting -> establish(awaiting, expect(CommonHeads.class, message));
+            case Established up -> deliver(message, up.handler());
         }
     }
 
     private void greet(Hello peer) {
+        phase = new Greeted(peer);
         codec.agreeOn(Math.min(peer.version(), env.settings().linkVersion()));
-        String proven = Objects.requireNonNull(connection).provenName();
+        String proven = connection.provenName();
         if (proven != null && !proven.equals(peer.name())) {
             refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
         } else if (isNeighbour && (peer.role() != Role.TRAIN || !canTake(TreePlace.class))) {
@@ -302,13 +354,66 @@ public final class Link implements Connection.Listener, Peer {
         } else if (!isNeighbour && peer.role() == Role.TRAIN && !env.isDepot()) {
             refuse("trains link only with depots, and with those that are given as --neighbour");
         } else if (peer.name().equals(env.name()) || admit(peer.membership())) {
-            links.onGreeted(this);
+            owner.onGreeted(this);
         }
     }
 
-    private boolean admit(Membership their) {
-        boolean admitted =
-                membership.admits(their, Objects.requireNonNull(connection).provenName() != null);
+    private void accept(Hello hello, MapAnnouncement theirs) {
+        MalformedException.unless(address == null, "handshake out of order");
+        if (!owner.makeRoomFor(this)) {
+            drop("there is a link already");
+        } else if (join(hello.membership())) {
+            boolean needsSnapshot = env.isBelowCutoff(env.causalContext(theirs.newest()));
+            answer(new AwaitingCommon(hello, sendFirstMap(needsSnapshot), theirs));
+        }
+    }
+
+    private MapAnnouncement sendFirstMap(boolean peerNeedsSnapshot) {
+        var map = new MapAnnouncement(env.newest(), owner.isRestoring(), true, peerNeedsSnapshot);
+        send(map);
+        return map;
+    }
+
+    private void answer(AwaitingCommon next) {
+        phase = next;
+        ClockMap newest = env.newest();
+        ClockMap heads = next.received().newest().headsIn(env.causalContext(newest));
+        send(new CommonHeads(heads, newest.writtenBy(name(), env.lineage())));
+    }
+
+    private void establish(AwaitingCommon awaiting, CommonHeads common) {
+        var handshake = new Handshake(awaiting.sent(), awaiting.received(), common);
+        phase = new Established(awaiting.hello(), owner.startSession(this, handshake));
+        tellMembership();
+        resumption.onLinkUp();
+        owner.onUp(this, handshake);
+    }
+
+    /** A few messages are about the connection itself. */
+    private void deliver(Message message, Handler handler) {
+        switch (message) {
+            case MembershipUpdate(var theirs) -> {
+                join(theirs);
+                env.changed();
+            }
+            case Arrived arrived -> arrivals.on(arrived);
+            case PrefixHeld held -> resumption.on(held);
+            case Continuation rest -> resumption.complete(rest).ifPresent(whole -> deliver(whole, handler));
+            default -> handler.on(message);
+        }
+    }
+
+    /** Pools what the two know of their fleet, or else ends the link. */
+    private boolean join(Membership theirs) {
+        boolean admitted = admit(theirs);
+        if (admitted) {
+            membership.join(theirs);
+        }
+        return admitted;
+    }
+
+    private boolean admit(Membership theirs) {
+        boolean admitted = membership.admits(theirs, connection.provenName() != null);
         if (!admitted) {
             String problem = isNeighbour ? "are not known to be of one fleet" : "belong to different fleets";
             refuse("%s and %s %s".formatted(name(), env.name(), problem));
@@ -316,26 +421,15 @@ public final class Link implements Connection.Listener, Peer {
         return admitted;
     }
 
-    private void answer(Hello peer, MapAnnouncement theirs) {
-        if (address == null && !links.makeRoomFor(this)) {
-            drop("there is a link already");
-            return;
-        }
-        if (!join(peer.membership())) {
-            return;
-        }
-        if (address == null) {
-            proceed();
-        }
-        ClockMap newest = env.newest();
-        ClockMap heads = theirs.newest().headsIn(env.causalContext(newest));
-        send(new CommonHeads(heads, newest.writtenBy(peer.name(), env.lineage())));
+    private void onRefused(String reason) {
+        env.report(new ReplicaEvent.Refused(
+                phase instanceof Known ? name() : Objects.toString(address, "a caller"), reason));
+        owner.onRefused(this);
+        drop(reason);
     }
 
-    private void onRefused(String reason) {
-        env.report(
-                new ReplicaEvent.Refused(hello != null ? hello.name() : Objects.toString(address, "a caller"), reason));
-        links.onRefused(this);
-        drop(reason);
+    private static <T extends Message> T expect(Class<T> kind, Message message) {
+        MalformedException.unless(kind.isInstance(message), "handshake out of order");
+        return kind.cast(message);
     }
 }

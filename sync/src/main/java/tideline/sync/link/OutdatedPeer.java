@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.catchup.Outbound;
-import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.wire.Peer;
 
@@ -35,7 +34,7 @@ record OutdatedPeer(String reason, ClockMap heldByPeer) {
         return null;
     }
 
-    boolean isDue(TrackedMap logged) {
-        return logged.firstMissing(heldByPeer, 0) == heldByPeer.size();
+    boolean isDue(Environment env) {
+        return env.causalContext(env.newest()).covers(heldByPeer);
     }
 }

@@ -3,7 +3,7 @@ package tideline.sync.link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.PayloadPrefix;
 
@@ -16,7 +16,7 @@ public final class PayloadPrefixes {
     static final int MOST_FOR_A_PEER = 2;
 
     private static final long KEEP_MILLIS = 10 * 60_000;
-    private static final long MAX_TOTAL_BYTES = 2L * Codec.MAX_FRAME_BYTES;
+    private static final long MAX_TOTAL_BYTES = 2L * Message.MAX_FRAME_BYTES;
 
     private record Kept(String peer, PayloadPrefix prefix, long sinceMillis) {}
 

@@ -1,7 +1,10 @@
 package tideline.sync.link;
 
+import java.util.function.Supplier;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
+import tideline.sync.model.Role;
 import tideline.sync.retention.Reclaimer;
 import tideline.sync.wire.Message.ReclaimedMap;
 
@@ -15,18 +18,18 @@ public final class ReclaimExchange {
 
     private final Environment env;
     private final Reclaimer reclaimer;
-    private final Session session;
+    private final Link link;
     private ClockMap sent = ClockMap.EMPTY;
     private long askMillis = Long.MIN_VALUE;
 
-    ReclaimExchange(Environment env, Reclaimer reclaimer, Session session) {
+    ReclaimExchange(Environment env, Reclaimer reclaimer, Link link) {
         this.env = env;
         this.reclaimer = reclaimer;
-        this.session = session;
+        this.link = link;
     }
 
-    public void tick() {
-        Link link = session.link();
+    public void tick(Supplier<CausalContext> heldByPeer) {
+
         if (!env.isDepot() || link.ageMillis() < SETTLED_MILLIS) {
             return;
         }
@@ -34,10 +37,10 @@ public final class ReclaimExchange {
         if (asks) {
             askMillis = env.nowMillis() + reclaimer.intervalMillis();
             // The last map that it sent may cover a checkpoint that was taken since.
-            reclaimer.noteHeld(link.name(), session.isDepot(), session.heldByPeer());
+            noteHeld(heldByPeer.get());
         }
         ClockMap reclaimed = env.store().reclaimed();
-        if (!session.isDepot() && link.canTake(ReclaimedMap.class) && (asks || !reclaimed.equals(sent))) {
+        if (link.role() == Role.TRAIN && link.canTake(ReclaimedMap.class) && (asks || !reclaimed.equals(sent))) {
             sent = reclaimed;
             link.send(new ReclaimedMap(reclaimed));
         }
@@ -45,8 +48,9 @@ public final class ReclaimExchange {
 
     void on(ReclaimedMap message) {
         reclaimer.noteReclaimedByDepot(message.map());
-        if (!session.knowsMap()) {
-            session.sendMap(false);
-        }
+    }
+
+    void noteHeld(CausalContext held) {
+        reclaimer.noteHeld(link.name(), link.role() == Role.DEPOT, held);
     }
 }

@@ -1,21 +1,21 @@
 package tideline.sync.link;
 
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.TickRanges;
 import tideline.sync.catchup.Inbound;
 import tideline.sync.catchup.Outbound;
+import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
+import tideline.sync.retention.Reclaimer;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
-import tideline.sync.topology.DepotTree;
-import tideline.sync.topology.LinkManager;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.CommonHeads;
@@ -38,64 +38,89 @@ import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
+import tideline.sync.wire.Peer;
 import tideline.sync.wire.UpstreamLag;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
-public final class Session implements Inbound.Link {
-    public static final long HEARTBEAT_MILLIS = 1_000;
+public final class Session implements Link.Handler, Inbound.Listener, ReplicaStateTracker.LinkedPeer {
+    /** Decides what needs a view of all the links. */
+    public interface Owner {
+        boolean isRestoring();
 
-    private final Parts parts;
+        /** Something was heard that may make the published state untrue, which cannot wait for the next settling. */
+        void reconsider();
+
+        void onInvitedElsewhere(Session depot);
+
+        void onComparison(Peer peer, Comparison message);
+
+        /** See {@link Inbound.Listener#settlesForSnapshot}. */
+        boolean settlesForSnapshotFrom(Session offering, long offeredMillis);
+    }
+
     private final Environment env;
-    private final LinkManager links;
+    private final Owner owner;
     private final Link link;
-    private final PayloadResumption resumption;
+    private final Confirmations confirmations;
+    private final Applier applier;
     private final RevocationExchange revocations;
     private final PeerAnnouncements heard;
     private final Inbound inbound;
     private final Outbound outbound;
     private final ReclaimExchange reclaiming;
     private final NeighbourExchange neighbouring;
-    private final DepotTree.Tally tally = new DepotTree.Tally();
+    private final WriteTally tally = new WriteTally();
     private final @Nullable OutdatedPeer outdatedPeer;
+
+    /** Whether this end wants the streams. */
     private boolean wanted;
-    private @Nullable PeerStatus stanceSent;
+
+    private @Nullable PeerStatus statusSent;
     private long heartbeatSentMillis;
     private MapAnnouncement mapSent;
     private long mapSentMillis;
-    private long creditedSalvagings;
+
+    /** The count of {@link Confirmations#salvagings} when the peer's map was last held against them. */
+    private long salvagingsSeen;
+
+    /** The log's end in the last heartbeat, and in the last before a map. A follower needs a map after each new one. */
     private long positionSent = -1;
+
     private long positionBeforeMap = -1;
 
     Session(
-            Parts parts,
-            LinkManager links,
+            Environment env,
+            Owner owner,
             Link link,
-            PayloadResumption resumption,
             MapAnnouncement sent,
-            MapAnnouncement received,
-            CommonHeads common) {
-        this.parts = parts;
-        this.env = parts.env();
-        this.links = links;
+            PeerAnnouncements heard,
+            Function<Inbound.Listener, Inbound> inboundFor,
+            Outbound outbound,
+            Confirmations confirmations,
+            Applier applier,
+            Reclaimer reclaimer) {
+        this.env = env;
+        this.owner = owner;
         this.link = link;
-        this.resumption = resumption;
+        this.heard = heard;
+        this.outbound = outbound;
+        this.confirmations = confirmations;
+        this.applier = applier;
+        inbound = inboundFor.apply(this);
         revocations = new RevocationExchange(env, link);
-        heard = new PeerAnnouncements(env, link.role(), received);
-        inbound = new Inbound(parts.sink(), link, this);
-        outbound = new Outbound(parts.source(), link, common);
-        outbound.suspend(parts.sink().installation().isMerging());
-        reclaiming = new ReclaimExchange(env, links.reclaimer(), this);
-        neighbouring = new NeighbourExchange(env, link, outbound, parts.source().confirmations());
-        outdatedPeer = OutdatedPeer.of(link, received.newest(), heldByPeer(), env);
+        reclaiming = new ReclaimExchange(env, reclaimer, link);
+        neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
+        outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
         mapSent = sent;
         mapSentMillis = env.nowMillis();
-        notePeerHolds(received);
+        notePeerHolds(heard.announcement());
     }
 
     public Link link() {
         return link;
     }
 
+    @Override
     public PeerAnnouncements heard() {
         return heard;
     }
@@ -108,18 +133,15 @@ public final class Session implements Inbound.Link {
         return outbound;
     }
 
-    public ReclaimExchange reclaiming() {
-        return reclaiming;
-    }
-
     public NeighbourExchange neighbouring() {
         return neighbouring;
     }
 
-    public DepotTree.Tally tally() {
+    public WriteTally tally() {
         return tally;
     }
 
+    @Override
     public boolean isDepot() {
         return link.role() == Role.DEPOT;
     }
@@ -142,6 +164,7 @@ public final class Session implements Inbound.Link {
     }
 
     /** A train answers for all that its depot says, wherever its writes come from. */
+    @Override
     public boolean isJudgedAsStreaming() {
         return isStreaming() || isOwnDepot();
     }
@@ -150,7 +173,8 @@ public final class Session implements Inbound.Link {
         wanted = stream;
     }
 
-    void on(Message message) {
+    @Override
+    public void on(Message message) {
         switch (message) {
             case ToSource _ when outdatedPeer != null -> {}
             case ToSource toSource -> outbound.on(toSource);
@@ -162,55 +186,76 @@ public final class Session implements Inbound.Link {
             case Queued queued
             when queued.mayLookElsewhere() && isDepot() -> {
                 inbound.on(queued);
-                links.onInvitedElsewhere(this);
+                owner.onInvitedElsewhere(this);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
             case ReclaimedMap _, Comparison _
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
             case TreePlace place -> neighbouring.on(place);
             case HeldByDepots held -> neighbouring.on(held);
-            case ReclaimedMap reclaimed -> reclaiming.on(reclaimed);
-            case Comparison comparison -> links.onComparison(link, comparison);
+            case ReclaimedMap reclaimed -> {
+                reclaiming.on(reclaimed);
+                if (!knowsMap()) {
+                    sendMap(false);
+                }
+            }
+            case Comparison comparison -> owner.onComparison(link, comparison);
             case MapAnnouncement announcement -> {
                 heard.on(announcement);
                 notePeerHolds(announcement);
-                links.reconsider();
+                owner.reconsider();
             }
             case Heartbeat heartbeat -> {
                 boolean streams = wanted || heartbeat.status().wantsStream();
-                heard.on(heartbeat, streams || isOwnDepot(), parts.readable());
-                links.reconsider();
-            }
-            case MembershipUpdate(var membership) -> {
-                link.join(membership);
-                env.changed();
+                heard.on(heartbeat, streams || isOwnDepot());
+                owner.reconsider();
             }
             case Revoked revoked -> revocations.on(revoked);
-            case Arrived arrived -> link.arrivals().on(arrived);
-            case PrefixHeld held -> resumption.on(held);
-            case Continuation continuation -> resumption.complete(continuation).ifPresent(this::on);
             case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
                 throw new MalformedException("a second handshake");
+            case MembershipUpdate _, Arrived _, PrefixHeld _, Continuation _ ->
+                throw new IllegalStateException("that is for the link itself: " + message);
         }
     }
 
-    public void updateTargets() {
-        if (!isJudgedAsStreaming()) {
-            heard.deadlines().forgetPositions();
-        }
-        heard.deadlines().update(parts.logged(), parts.readable(), parts.sink().applier());
+    @Override
+    public void onWritable() {
+        outbound.pump();
+    }
+
+    @Override
+    public boolean isTakingBacklog() {
+        return inbound.holdsPermit() || inbound.missingWrites() > env.tuning().liveWrites();
+    }
+
+    @Override
+    public int followers() {
+        return neighbouring.peerPlace() instanceof TreePlace place ? place.followers() : 0;
+    }
+
+    @Override
+    public long heardMillis() {
+        return link.heardMillis();
+    }
+
+    public void updateDeadlines() {
+        heard.update(isJudgedAsStreaming());
+    }
+
+    public void tickReclaiming() {
+        reclaiming.tick(this::heldByPeer);
     }
 
     public void pump() {
-        Confirmations confirmations = parts.source().confirmations();
-        if (creditedSalvagings != confirmations.salvagings()) {
-            creditedSalvagings = confirmations.salvagings();
+
+        if (salvagingsSeen != confirmations.salvagings()) {
+            salvagingsSeen = confirmations.salvagings();
             confirmations.confirm(link, heldByPeer());
         }
         revocations.pump();
         inbound.pump(isStreaming());
         outbound.pump();
-        if (outdatedPeer != null && outdatedPeer.isDue(parts.logged())) {
+        if (outdatedPeer != null && outdatedPeer.isDue(env)) {
             // The map tells the peer that its writes are safe.
             sendMap(true);
             link.refuse(outdatedPeer.reason());
@@ -218,17 +263,19 @@ public final class Session implements Inbound.Link {
     }
 
     /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
-    public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root, List<UpstreamLag> lacks) {
+    public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root, List<UpstreamLag> lags) {
         link.tellMembership();
         PeerStatus status =
-                new PeerStatus(report.state(), report.cutOff(), wanted, lacks, report.newFleetRadius(), root);
+                new PeerStatus(report.state(), report.cutOff(), wanted, lags, report.newFleetRadius(), root);
 
         long nowMillis = env.nowMillis();
-        if (stanceSent == null || isNews(stanceSent, status) || nowMillis - heartbeatSentMillis >= HEARTBEAT_MILLIS) {
-            stanceSent = status;
+        if (statusSent == null
+                || isNews(statusSent, status)
+                || nowMillis - heartbeatSentMillis >= Heartbeat.INTERVAL_MILLIS) {
+            statusSent = status;
             heartbeatSentMillis = nowMillis;
             long logEnd = env.log().extent().end();
-            long unsent = parts.source().confirmations().unsentWrites();
+            long unsent = confirmations.unsentWrites();
             link.send(new Heartbeat(nowMillis, heard.echoMillis(), env.loop().wallMillis(), logEnd, unsent, status));
             outbound.announce(logEnd);
             positionSent = logEnd;
@@ -259,7 +306,7 @@ public final class Session implements Inbound.Link {
     }
 
     public void sendMap(boolean urgent) {
-        mapSent = new MapAnnouncement(env.newest(), links.isRestoring(), urgent, needsSnapshot());
+        mapSent = new MapAnnouncement(env.newest(), owner.isRestoring(), urgent, needsSnapshot());
         mapSentMillis = env.nowMillis();
         positionBeforeMap = positionSent;
         link.send(mapSent);
@@ -267,7 +314,7 @@ public final class Session implements Inbound.Link {
     }
 
     /** Returns how many writes the peer was still to be sent. */
-    long close() {
+    public long close() {
         long undelivered = outbound.missingWrites();
         inbound.close();
         outbound.close();
@@ -276,8 +323,7 @@ public final class Session implements Inbound.Link {
 
     public ReplicaStatus.Link describe() {
         Heartbeat heartbeat = heard.heartbeat();
-        Queued queued = inbound.queued();
-        OptionalLong rate = link.linkBytesPerSecond();
+
         return new ReplicaStatus.Link(
                 link.name(),
                 link.role(),
@@ -285,20 +331,10 @@ public final class Session implements Inbound.Link {
                 link.version(),
                 isStreaming(),
                 heartbeat == null ? null : heartbeat.status().state(),
-                inbound.verdict() == null ? null : inbound.verdict().kind().toString(),
-                inbound.method(),
-                inbound.methodReason(),
-                missingWrites(),
-                inbound.etaSeconds(),
-                queued == null ? null : queued.place(),
-                queued == null ? null : queued.startsInMillis() / 1000,
-                outbound.verdict() == null ? null : outbound.verdict().kind().toString(),
-                outbound.method(),
-                outbound.missingWrites(),
-                outbound.etaSeconds(),
+                inbound.describe(missingWrites()),
+                outbound.describe(),
                 heartbeat == null ? 0 : heartbeat.unsentWrites(),
                 neighbouring.peerPlace() instanceof TreePlace place ? place.parent() : null,
-                rate.isPresent() ? rate.getAsLong() : null,
                 link.silentMillis(),
                 heard.skewMillis(),
                 null);
@@ -315,24 +351,24 @@ public final class Session implements Inbound.Link {
     }
 
     @Override
-    public void sent(TickRanges ranges) {
+    public void onSent(TickRanges ranges) {
         outbound.notePeerHolds(ranges);
     }
 
     @Override
-    public void logged(long through, long logEnd) {
+    public void onLogged(long through, long logEnd) {
         heard.deadlines().logged(through, logEnd);
     }
 
     @Override
-    public void counted(long freshWrites, long duplicates) {
+    public void onCounted(long freshWrites, long duplicates) {
         outbound.noteLoggedFromPeer(freshWrites);
         tally.count(freshWrites, duplicates, env.nowMillis());
     }
 
     @Override
     public boolean settlesForSnapshot(long offeredMillis) {
-        return links.settlesForSnapshotFrom(this, offeredMillis);
+        return owner.settlesForSnapshotFrom(this, offeredMillis);
     }
 
     private long missingWrites() {
@@ -340,8 +376,7 @@ public final class Session implements Inbound.Link {
             return heard.missingFromMap();
         }
         boolean bringsFleetsWrites = isDepot() ? isStreaming() : link.isNeighbour() && wanted;
-        return inbound.missingWrites()
-                + (bringsFleetsWrites ? parts.sink().applier().unappliedWrites() : 0);
+        return inbound.missingWrites() + (bringsFleetsWrites ? applier.unappliedWrites() : 0);
     }
 
     private boolean isOwnDepot() {
@@ -355,14 +390,14 @@ public final class Session implements Inbound.Link {
     private void notePeerHolds(MapAnnouncement announcement) {
         outbound.notePeerHolds(announcement.newest());
         CausalContext held = heldByPeer();
-        parts.source().confirmations().confirm(link, held);
-        links.reclaimer().noteHeld(link.name(), isDepot(), held);
+        confirmations.confirm(link, held);
+        reclaiming.noteHeld(held);
         if (isDepot()) {
-            parts.source().confirmations().noteHeldByDepot(held);
+            confirmations.noteHeldByDepot(held);
         }
     }
 
-    /** A lack's witness changes all the time, and is worth no heartbeat of its own. */
+    /** A lag's witness changes all the time, and is worth no heartbeat of its own. */
     private static boolean isNews(PeerStatus before, PeerStatus now) {
         return before.state() != now.state()
                 || before.wantsStream() != now.wantsStream()

@@ -5,7 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.ReplicaMetadata.KnownDepot;
-import tideline.sync.model.ProtocolVersions;
+import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Resume;
 
 /**
@@ -40,8 +40,7 @@ public final class KnownDepots {
 
     /** An older one would take a snapshot from a train that had a compacted transfer, and force one on its own trains. */
     public boolean allKnowOfCompacting() {
-        return byName.values().stream()
-                .allMatch(depot -> depot.version() >= ProtocolVersions.introducing(Resume.class));
+        return byName.values().stream().allMatch(depot -> depot.version() >= Message.firstVersionWith(Resume.class));
     }
 
     public List<KnownDepot> all() {

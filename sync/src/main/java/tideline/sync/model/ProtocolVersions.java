@@ -3,12 +3,10 @@ package tideline.sync.model;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
-import tideline.sync.wire.Message;
-import tideline.sync.wire.Since;
 
 /**
  * The versions of the link protocol that this build speaks, and how a {@code Hello} says so. A link uses the newest
- * that both of its ends speak. A version only adds kinds of message, each marked {@link Since}.
+ * that both of its ends speak. A version only adds kinds of message, each marked {@code Since}.
  *
  * <p>Version 2 refuses a {@code Hello} with another number in it, or with any more fields. But the number is a varint,
  * and its reader lets a varint be longer than it need be. So the number is the oldest version that the sender speaks,
@@ -21,11 +19,6 @@ public final class ProtocolVersions {
     private static final int CONTINUES = 0x80;
 
     private ProtocolVersions() {}
-
-    /** The first version that has this kind of message. */
-    public static int introducing(Class<? extends Message> kind) {
-        return kind.getAnnotation(Since.class) instanceof Since since ? since.value() : OLDEST;
-    }
 
     public static void write(int newest, ByteWriter out) {
         int digit = OLDEST;

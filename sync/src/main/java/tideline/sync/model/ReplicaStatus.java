@@ -1,7 +1,12 @@
 package tideline.sync.model;
 
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.Verdict;
 import tideline.record.Key;
 
 /**
@@ -107,16 +112,12 @@ public record ReplicaStatus(
             String peer, @Nullable Key after, @Nullable Key through, long foundMillis) {}
 
     /**
-     * A link that is up, or a configured peer that has none. The unprefixed figures are for what this replica receives.
+     * A link that is up, or a configured peer that has none.
      *
      * @param peer its name, or its address if it has never answered
      * @param version of the protocol, as the two ends agreed
      * @param streaming false for a link that is only standing by
-     * @param verdict the last that the peer gave this replica
-     * @param method how the missing writes are coming, and {@code methodReason} why, in words
-     * @param queuePlace from 1, while the peer holds this replica's backlog back for others'
      * @param peerFollows the neighbour that the peer gets its writes from, if it is such a train
-     * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
      * @param clockSkewMillis how far the peer's wall clock is ahead of this one
      * @param downReason why the last link or attempt ended, if there is no link now
      */
@@ -127,29 +128,53 @@ public record ReplicaStatus(
             @Nullable Integer version,
             boolean streaming,
             @Nullable ReplicaState peerState,
-            @Nullable String verdict,
+            @Inlined Incoming incoming,
+            @Inlined(prefix = "peer_") Outgoing outgoing,
+            long peerUnsentWrites,
+            @Nullable String peerFollows,
+            long silentMillis,
+            long clockSkewMillis,
+            @Nullable String downReason) {
+
+        public static Link down(String peer, @Nullable String reason) {
+            return new Link(peer, null, false, null, false, null, Incoming.NONE, Outgoing.NONE, 0, null, 0, 0, reason);
+        }
+    }
+
+    /**
+     * What a link is bringing here.
+     *
+     * @param verdict the last that the peer gave this replica
+     * @param method how the missing writes are coming, and {@code methodReason} why, in words
+     * @param queuePlace from 1, while the peer holds this replica's backlog back for others'
+     * @param bytesPerSecond how fast the link itself can bring bytes here, if enough have come to tell
+     */
+    public record Incoming(
+            Verdict.@Nullable Kind verdict,
             @Nullable CatchUpMethod method,
             @Nullable String methodReason,
             long missingWrites,
             @Nullable Long etaSeconds,
             @Nullable Integer queuePlace,
             @Nullable Long startsInSeconds,
-            @Nullable String peerVerdict,
-            @Nullable CatchUpMethod peerMethod,
-            long peerMissingWrites,
-            @Nullable Long peerEtaSeconds,
-            long peerUnsentWrites,
-            @Nullable String peerFollows,
-            @Nullable Long bytesPerSecond,
-            long silentMillis,
-            long clockSkewMillis,
-            @Nullable String downReason) {
+            @Nullable Long bytesPerSecond) {
+        static final Incoming NONE = new Incoming(null, null, null, 0, null, null, null, null);
+    }
 
-        public static Link down(String peer, @Nullable String reason) {
-            return new Link(
-                    peer, null, false, null, false, null, null, null, null, 0, null, null, null, null, null, 0, null, 0,
-                    null, null, 0, 0, reason);
-        }
+    /** What a link is taking to the peer. */
+    public record Outgoing(
+            Verdict.@Nullable Kind verdict,
+            @Nullable CatchUpMethod method,
+            long missingWrites,
+            @Nullable Long etaSeconds) {
+        static final Outgoing NONE = new Outgoing(null, null, 0, null);
+    }
+
+    /** In JSON, this part's members stand among those of the record that holds it. */
+    @Retention(RetentionPolicy.RUNTIME)
+    @Target(ElementType.RECORD_COMPONENT)
+    public @interface Inlined {
+        String prefix() default "";
     }
 
     /**

@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import tideline.store.api.SnapshotChunk;
 
 /** Where the chunks of a {@link ServedSnapshot} are kept, to be read by number. On the loop. */
-sealed interface ChunkSource permits SpooledChunks, PreparedChunks {
+interface ChunkSource {
     enum Phase {
         MAKING,
         COMPLETE,

@@ -2,15 +2,12 @@ package tideline.sync.snapshot;
 
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
-import tideline.sync.catchup.CatchUpMethodPolicy;
-import tideline.sync.catchup.CatchUpPermit;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ClockMaps;
-import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.snapshot.staging.SpoolEntry;
@@ -44,14 +41,21 @@ public final class SnapshotInstallation {
         void afterInstall(boolean installed);
     }
 
+    /** Whoever decides to ask for a compacted transfer. */
+    public interface Listener {
+        void onBegun();
+
+        /** A backlog has been made up, in whatever way. */
+        void onCaughtUp();
+    }
+
     private final Environment env;
-    private final LinkCounters counters;
     private final GroupCommitter committer;
     private final Applier applier;
     private final Confirmations confirmations;
     private final VisibleMap visible;
     private final StagedTransfer staged;
-    private final CatchUpMethodPolicy compaction;
+    private final Listener listener;
     private Phase phase = Phase.IDLE;
 
     /**
@@ -62,19 +66,19 @@ public final class SnapshotInstallation {
 
     public SnapshotInstallation(
             Environment env,
-            LinkCounters counters,
             GroupCommitter committer,
             Applier applier,
             Confirmations confirmations,
-            VisibleMap visible) {
+            VisibleMap visible,
+            Listener listener) {
         this.env = env;
-        this.counters = counters;
+
         this.committer = committer;
         this.applier = applier;
         this.confirmations = confirmations;
         this.visible = visible;
         staged = new StagedTransfer(env);
-        compaction = new CatchUpMethodPolicy(env);
+        this.listener = listener;
         uploadFirst = toUpload();
     }
 
@@ -98,7 +102,8 @@ public final class SnapshotInstallation {
     /** The counters, with a snapshot that readers can see before its last step has counted it. */
     public ReplicaStatus.Received received() {
         boolean uncounted = isReadableButUnfinished();
-        return counters.received(uncounted && !staged.isCompacted() ? 1 : 0, uncounted && staged.isCompacted() ? 1 : 0);
+        return env.counters()
+                .received(uncounted && !staged.isCompacted() ? 1 : 0, uncounted && staged.isCompacted() ? 1 : 0);
     }
 
     public void advance(Barrier barrier) {
@@ -117,13 +122,13 @@ public final class SnapshotInstallation {
     }
 
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
-    public void tick(CatchUpPermit permit) {
+    public void tick(boolean isFetching) {
         if (isUnderWay() || staged.isEmpty()) {
             return;
         }
         if (committer.isDiskFull()) {
             staged.giveWay();
-        } else if (!permit.isTaken() && (staged.isStale() || staged.isOvertaken())) {
+        } else if (!isFetching && (staged.isStale() || staged.isOvertaken())) {
             staged.discard();
         }
     }
@@ -140,10 +145,6 @@ public final class SnapshotInstallation {
         return staged;
     }
 
-    public CatchUpMethodPolicy compaction() {
-        return compaction;
-    }
-
     public boolean hasRoom() {
         return !committer.isDiskFull() && !staged.lacksRoom();
     }
@@ -155,7 +156,7 @@ public final class SnapshotInstallation {
         }
         if (staged.isEmpty()) {
             uploadFirst = toUpload();
-            compaction.onBegun();
+            listener.onBegun();
         }
         staged.add(start);
     }
@@ -208,7 +209,7 @@ public final class SnapshotInstallation {
         if (installed) {
             count(staged.isCompacted());
             confirmations.confirm(confirmations.ownPartOf(staged.map()));
-            compaction.onCaughtUp();
+            listener.onCaughtUp();
             staged.discard();
         }
         visible.release();
@@ -220,9 +221,9 @@ public final class SnapshotInstallation {
 
     private void count(boolean compacted) {
         if (compacted) {
-            counters.compactedInstalled++;
+            env.counters().compactedInstalled++;
         } else {
-            counters.snapshotsInstalled++;
+            env.counters().snapshotsInstalled++;
         }
         env.report(new ReplicaEvent.SnapshotInstalled(compacted));
         if (staged.isJoined()) {

@@ -17,6 +17,8 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.metadata.KnownDepots;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message.KeyReached;
+import tideline.sync.wire.Peer;
 
 /**
  * Finds each waiting peer a snapshot: the one that it had begun, or else a prepared one, or else one made on demand. Of
@@ -35,14 +37,31 @@ public final class SnapshotPool {
 
     private static final int MOST_KEPT_IDLE = 2;
 
+    /** A stream that needs a snapshot. */
+    interface Taker {
+        Peer peer();
+
+        CausalContext held();
+
+        long missingWrites();
+
+        /** Empty unless it goes on with a transfer that was interrupted. */
+        byte[] fromKey();
+
+        /** Whether the peer has some of this very snapshot. */
+        boolean hasBegun(ServedSnapshot snapshot);
+
+        void begin(ServedSnapshot snapshot);
+    }
+
     private record Opened(SnapshotReader reader, Disk.File file) {}
 
     private final Environment env;
     private final KnownDepots depots;
     private final SnapshotChooser chooser;
     private final List<ServedSnapshot> snapshots = new ArrayList<>();
-    private final List<SnapshotSender> choosing = new ArrayList<>();
-    private final List<SnapshotSender> waiting = new ArrayList<>();
+    private final List<Taker> choosing = new ArrayList<>();
+    private final List<Taker> waiting = new ArrayList<>();
     private final Queue<Runnable> estimates = new ArrayDeque<>();
     private boolean starting;
     private boolean diskIsFull;
@@ -115,40 +134,41 @@ public final class SnapshotPool {
                                 .noneMatch(snapshot -> snapshot.isBeingMade() && !snapshot.isUnusedFor(0)));
     }
 
-    void await(SnapshotSender sender) {
-        if (sender.takesPrepared() && begunBy(sender).isEmpty()) {
-            choosing.add(sender);
-            ClockMap base = env.store().applied().meet(sender.held());
+    void await(Taker taker) {
+        // A prepared snapshot has chunks that an old peer cannot read.
+        if (taker.peer().canTake(KeyReached.class) && begunBy(taker).isEmpty()) {
+            choosing.add(taker);
+            ClockMap base = env.store().applied().meet(taker.held());
             env.loop()
                     .offload(
                             Lane.BULK,
-                            () -> Optional.ofNullable(chooser.openPrepared(base, sender.fromKey())),
-                            prepared -> onChosen(sender, base, prepared));
+                            () -> Optional.ofNullable(chooser.openPrepared(base, taker.fromKey())),
+                            prepared -> onChosen(taker, base, prepared));
         } else {
-            waiting.add(sender);
+            waiting.add(taker);
             match();
         }
     }
 
-    void leave(SnapshotSender sender) {
-        choosing.remove(sender);
-        waiting.remove(sender);
+    void leave(Taker taker) {
+        choosing.remove(taker);
+        waiting.remove(taker);
     }
 
-    private void onChosen(SnapshotSender sender, ClockMap base, Optional<PreparedSnapshot> prepared) {
-        if (choosing.remove(sender)) {
-            waiting.add(sender);
+    private void onChosen(Taker taker, ClockMap base, Optional<PreparedSnapshot> prepared) {
+        if (choosing.remove(taker)) {
+            waiting.add(taker);
         }
         prepared.ifPresent(found -> {
-            var scope = new ServedSnapshot.Scope(base, found.map(), sender.fromKey());
-            add(env.host().random().nextLong(), scope, new PreparedChunks(env, found), List.of(sender));
+            var scope = new ServedSnapshot.Scope(base, found.map(), taker.fromKey());
+            add(env.host().random().nextLong(), scope, new PreparedChunks(env, found), List.of(taker));
         });
         match();
     }
 
     private void match() {
-        for (SnapshotSender sender : List.copyOf(waiting)) {
-            begunBy(sender).or(() -> sharedWith(sender)).ifPresent(snapshot -> give(snapshot, sender));
+        for (Taker taker : List.copyOf(waiting)) {
+            begunBy(taker).or(() -> sharedWith(taker)).ifPresent(snapshot -> give(snapshot, taker));
         }
         for (ServedSnapshot snapshot : snapshots) {
             if (snapshot.isBeingMade()
@@ -163,22 +183,22 @@ public final class SnapshotPool {
         }
     }
 
-    private Optional<ServedSnapshot> begunBy(SnapshotSender sender) {
+    private Optional<ServedSnapshot> begunBy(Taker taker) {
         return snapshots.stream()
-                .filter(snapshot -> sender.hasBegun(snapshot) && snapshot.suits(sender.held()))
+                .filter(snapshot -> taker.hasBegun(snapshot) && snapshot.suits(taker.held()))
                 .findFirst();
     }
 
-    private Optional<ServedSnapshot> sharedWith(SnapshotSender sender) {
+    private Optional<ServedSnapshot> sharedWith(Taker taker) {
         return snapshots.reversed().stream()
-                .filter(snapshot -> sender.fromKey().length == 0 && snapshot.suits(sender.held()))
-                .filter(snapshot -> snapshot.isWorthSharing(sender.held()))
+                .filter(snapshot -> taker.fromKey().length == 0 && snapshot.suits(taker.held()))
+                .filter(snapshot -> snapshot.isWorthSharing(taker.held()))
                 .findFirst();
     }
 
-    private void give(ServedSnapshot snapshot, SnapshotSender sender) {
-        if (waiting.remove(sender)) {
-            sender.begin(snapshot);
+    private void give(ServedSnapshot snapshot, Taker taker) {
+        if (waiting.remove(taker)) {
+            taker.begin(snapshot);
         }
     }
 
@@ -187,7 +207,7 @@ public final class SnapshotPool {
             starting = false;
             return;
         }
-        List<SnapshotSender> takers = thoseLikeTheFirst();
+        List<Taker> takers = thoseLikeTheFirst();
         ClockMap base = sharedBase(takers);
         byte[] fromKey = takers.getFirst().fromKey();
         long id = env.host().random().nextLong();
@@ -203,7 +223,7 @@ public final class SnapshotPool {
         });
     }
 
-    private void add(long id, ServedSnapshot.Scope scope, ChunkSource chunks, List<SnapshotSender> takers) {
+    private void add(long id, ServedSnapshot.Scope scope, ChunkSource chunks, List<Taker> takers) {
         ServedSnapshot made = new ServedSnapshot(env, id, scope, chunks);
         snapshots.add(made);
         // However large it has turned out, or they could wait for ever while one after another is made.
@@ -220,25 +240,25 @@ public final class SnapshotPool {
     }
 
     /** One that goes on from the middle of the keys is like no other, and those that need it whole go by themselves. */
-    private List<SnapshotSender> thoseLikeTheFirst() {
-        SnapshotSender first = waiting.getFirst();
+    private List<Taker> thoseLikeTheFirst() {
+        Taker first = waiting.getFirst();
         long writes = first.missingWrites();
         ClockMap reclaimed = env.store().reclaimed();
         boolean isTrimmed = first.held().covers(reclaimed);
         return first.fromKey().length > 0
                 ? List.of(first)
                 : waiting.stream()
-                        .filter(sender ->
-                                sender.fromKey().length == 0 && sender.held().covers(reclaimed) == isTrimmed)
-                        .filter(sender -> sender.missingWrites() * 4 <= writes * 5)
-                        .filter(sender -> writes * 4 <= sender.missingWrites() * 5)
+                        .filter(taker ->
+                                taker.fromKey().length == 0 && taker.held().covers(reclaimed) == isTrimmed)
+                        .filter(taker -> taker.missingWrites() * 4 <= writes * 5)
+                        .filter(taker -> writes * 4 <= taker.missingWrites() * 5)
                         .toList();
     }
 
-    private ClockMap sharedBase(List<SnapshotSender> takers) {
+    private ClockMap sharedBase(List<Taker> takers) {
         ClockMap applied = env.store().applied();
         ClockMap base = applied;
-        for (SnapshotSender taker : takers) {
+        for (Taker taker : takers) {
             base = base.meet(taker.held());
         }
         ClockMap slack = withSlack(base, env.causalContext(applied));

@@ -4,10 +4,9 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.sync.commit.Applier;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
-import tideline.sync.link.Link;
-import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.Heartbeat;
@@ -25,6 +24,9 @@ public final class PeerAnnouncements {
 
     private final Environment env;
     private final Role role;
+    private final TrackedMap logged;
+    private final TrackedMap readable;
+    private final Applier applier;
     private final CatchUpDeadlines deadlines = new CatchUpDeadlines();
     private MapAnnouncement announcement;
     private long missingFromMap;
@@ -39,10 +41,19 @@ public final class PeerAnnouncements {
     /** The most that this replica's clock is known to be ahead of the peer's. */
     private @Nullable Long offsetMillis;
 
-    /** The peer's lack, for as long as this replica shares it. */
-    private @Nullable UpstreamLag sharedLack;
+    /** The peer's lag, for as long as this replica shares it. */
+    private @Nullable UpstreamLag sharedLag;
 
-    public PeerAnnouncements(Environment env, Role role, MapAnnouncement first) {
+    public PeerAnnouncements(
+            Environment env,
+            Role role,
+            MapAnnouncement first,
+            TrackedMap logged,
+            TrackedMap readable,
+            Applier applier) {
+        this.logged = logged;
+        this.readable = readable;
+        this.applier = applier;
         this.env = env;
         this.role = role;
         this.announcement = first;
@@ -54,13 +65,13 @@ public final class PeerAnnouncements {
         long nowMillis = env.nowMillis();
         recountMillis = nowMillis;
         // It may have queued behind data, but it left before the next heartbeat did.
-        long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Session.HEARTBEAT_MILLIS);
+        long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Heartbeat.INTERVAL_MILLIS);
         boolean vouches = role == Role.DEPOT && !latest.restoring();
         deadlines.announce(
                 latest.newest(), vouches, nowMillis, latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS);
     }
 
-    public void on(Heartbeat latest, boolean streaming, TrackedMap readable) {
+    public void on(Heartbeat latest, boolean streaming) {
         long nowMillis = env.nowMillis();
         sentMillis = departureOf(latest);
         if (streaming) {
@@ -72,10 +83,18 @@ public final class PeerAnnouncements {
         heartbeatMillis = nowMillis;
         skewMillis = latest.wallMillis() - env.loop().wallMillis();
         latest.status().lags().stream()
-                .filter(lag -> sharedLack != null || !readable.covers(lag.witness()))
+                .filter(lag -> sharedLag != null || !readable.covers(lag.witness()))
                 .min(Comparator.comparing((UpstreamLag lag) -> readable.covers(lag.witness()))
                         .thenComparingInt(UpstreamLag::hops))
-                .ifPresent(lag -> sharedLack = lag);
+                .ifPresent(lag -> sharedLag = lag);
+    }
+
+    /** Crosses off what has become readable. */
+    public void update(boolean streaming) {
+        if (!streaming) {
+            deadlines.forgetPositions();
+        }
+        deadlines.update(logged, readable, applier);
     }
 
     public CatchUpDeadlines deadlines() {
@@ -94,7 +113,7 @@ public final class PeerAnnouncements {
     /** How many writes of the peer's last map the log lacked, when they were counted within the last heartbeat. */
     public long missingFromMap() {
         if (env.nowMillis() >= recountMillis) {
-            recountMillis = env.nowMillis() + Session.HEARTBEAT_MILLIS;
+            recountMillis = env.nowMillis() + Heartbeat.INTERVAL_MILLIS;
             missingFromMap = env.causalContext(env.newest()).countMissing(announcement.newest());
         }
         return missingFromMap;
@@ -126,10 +145,10 @@ public final class PeerAnnouncements {
     }
 
     /** The depot's backlog that this replica is owed through this peer, if there is one. */
-    public @Nullable UpstreamLag lack(boolean streaming, long heardMillis) {
+    public @Nullable UpstreamLag lag(boolean streaming, long heardMillis) {
         long nowMillis = env.nowMillis();
         if (!streaming || (!isBehind() && deadlines.positionsDueMillis() > nowMillis)) {
-            sharedLack = null;
+            sharedLag = null;
         }
         if (role == Role.DEPOT && deadlines.overdueWrite(nowMillis) instanceof Tag witness) {
             return new UpstreamLag(witness, 1);
@@ -137,9 +156,9 @@ public final class PeerAnnouncements {
         if (role == Role.DEPOT && streaming && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis) {
             return new UpstreamLag(UpstreamLag.UNNAMED, 1);
         }
-        return sharedLack == null || sharedLack.hops() == UpstreamLag.MAX_HOPS
+        return sharedLag == null || sharedLag.hops() == UpstreamLag.MAX_HOPS
                 ? null
-                : new UpstreamLag(sharedLack.witness(), sharedLack.hops() + 1);
+                : new UpstreamLag(sharedLag.witness(), sharedLag.hops() + 1);
     }
 
     /** What a queued heartbeat announces is unknown, so it must be taken to be something. */
@@ -156,7 +175,7 @@ public final class PeerAnnouncements {
         }
         return offsetMillis == null
                 ? nowMillis
-                : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - Link.SILENCE_MILLIS, nowMillis);
+                : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - Heartbeat.SILENCE_MILLIS, nowMillis);
     }
 
     /** Whether the peer is a depot that is restoring, or lacks a third depot's backlog. */

@@ -4,13 +4,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.commit.Salvager;
 import tideline.sync.host.Environment;
-import tideline.sync.link.Link;
-import tideline.sync.link.Session;
 import tideline.sync.metadata.FleetMembership;
-import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
-import tideline.sync.topology.Dialler;
+import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.PeerStatus;
 
 /**
@@ -20,6 +17,27 @@ import tideline.sync.wire.Message.PeerStatus;
 public final class ReplicaStateTracker {
     /** No chain of depots is longer, so by this radius every reachable depot has been counted. */
     private static final int WHOLE_FLEET_RADIUS = 64;
+
+    /** A link that is up, as far as it bears on the state. */
+    public interface LinkedPeer {
+        boolean isDepot();
+
+        PeerAnnouncements heard();
+
+        /** When any byte last came. */
+        long heardMillis();
+
+        /** Whether this replica must keep up with the positions that the peer announces, as well as with its maps. */
+        boolean isJudgedAsStreaming();
+    }
+
+    /** The peers in the settings. */
+    public interface ConfiguredPeers {
+        /** Whether there is any, other than this replica itself. */
+        boolean hasPeers();
+
+        boolean hasHeardFromAll();
+    }
 
     /** What the replica tells all its peers. */
     public record Report(ReplicaState state, boolean cutOff, int newFleetRadius) {}
@@ -65,7 +83,7 @@ public final class ReplicaStateTracker {
         return deadlines.at(env.nowMillis());
     }
 
-    /** What the memo should say. The state follows once it does, so that a crash cannot take the state back. */
+    /** What the saved metadata should say. The state follows once it does, so that a crash cannot take the state back. */
     public boolean needsRestoring() {
         return needsRestoring;
     }
@@ -83,46 +101,41 @@ public final class ReplicaStateTracker {
         return deadlines.restoring();
     }
 
-    public void onOldDisk(String peer, Dialler dialler) {
+    public void onOldDisk(String peer, ConfiguredPeers configured) {
         env.report(new ReplicaEvent.OldDisk(peer));
-        needsRestoring |= dialler.hasPeers() || !env.isDepot();
+        needsRestoring |= configured.hasPeers() || !env.isDepot();
     }
 
     public Report report() {
         return new Report(state(), env.nowMillis() >= deadlines.offlineMillis(), newFleetRadius);
     }
 
-    /** @param sessions all but those with neighbours, whose word says nothing about the fleet */
-    public void publish(List<Session> sessions, Dialler dialler, MetadataSaver memo) {
+    /** @param linked all but those with neighbours, whose word says nothing about the fleet */
+    public void publish(List<? extends LinkedPeer> linked, ConfiguredPeers configured, boolean savedAsRestoring) {
         long nowMillis = env.nowMillis();
-        long offlineMillis = dialler.hasPeers() ? Long.MIN_VALUE : CatchUpDeadlines.NEVER;
+        long offlineMillis = configured.hasPeers() ? Long.MIN_VALUE : CatchUpDeadlines.NEVER;
         long behindMillis = CatchUpDeadlines.NEVER;
         long metMillis = Long.MIN_VALUE;
         boolean vouched = false;
-        for (Session session : sessions) {
-            behindMillis = Math.min(
-                    behindMillis,
-                    session.heard()
-                            .dueMillis(
-                                    session.isJudgedAsStreaming(),
-                                    session.link().heardMillis()));
-            if (session.isDepot()) {
-                offlineMillis = Math.max(offlineMillis, session.link().heardMillis() + Link.SILENCE_MILLIS);
-                metMillis = Math.max(metMillis, session.heard().deadlines().metMillis());
-                vouched |= session.heard().deadlines().hasVouched();
+        for (LinkedPeer each : linked) {
+            behindMillis =
+                    Math.min(behindMillis, each.heard().dueMillis(each.isJudgedAsStreaming(), each.heardMillis()));
+            if (each.isDepot()) {
+                offlineMillis = Math.max(offlineMillis, each.heardMillis() + Heartbeat.SILENCE_MILLIS);
+                metMillis = Math.max(metMillis, each.heard().deadlines().metMillis());
+                vouched |= each.heard().deadlines().hasVouched();
             }
         }
         // A depot that knows of writes which it has lost knows that the fleet is not new. A train may bring them back.
         boolean mayBeNewFleet = isRestoring() && env.isDepot() && salvager.isComplete();
-        newFleetRadius = mayBeNewFleet && dialler.hasHeardFromAll() ? radiusAmong(sessions) : 0;
+        newFleetRadius = mayBeNewFleet && configured.hasHeardFromAll() ? radiusAmong(linked) : 0;
         if (needsRestoring && mayBeNewFleet && (isSoleDepot() || newFleetRadius == WHOLE_FLEET_RADIUS)) {
             fleet.found();
             needsRestoring = false;
         }
         needsRestoring &= !(vouched
-                && sessions.stream()
-                        .allMatch(session -> session.heard().deadlines().dueMillis() > nowMillis));
-        boolean restoring = needsRestoring || salvager.isPending() || (isRestoring() && memo.stillSaysRestoring());
+                && linked.stream().allMatch(each -> each.heard().deadlines().dueMillis() > nowMillis));
+        boolean restoring = needsRestoring || salvager.isPending() || (isRestoring() && savedAsRestoring);
         deadlines = new Deadlines(restoring, offlineMillis, behindMillis);
 
         ReplicaState state = deadlines.at(nowMillis);
@@ -141,12 +154,11 @@ public final class ReplicaStateTracker {
     }
 
     /** One more than the least of its neighbours', and 0 if any of them has something to restore from. */
-    private static int radiusAmong(List<Session> sessions) {
+    private static int radiusAmong(List<? extends LinkedPeer> linked) {
         int radius = WHOLE_FLEET_RADIUS;
-        for (Session session : sessions) {
-            if (session.isDepot()) {
-                if (!(session.heard().status() instanceof PeerStatus status)
-                        || status.state() != ReplicaState.RESTORING) {
+        for (LinkedPeer each : linked) {
+            if (each.isDepot()) {
+                if (!(each.heard().status() instanceof PeerStatus status) || status.state() != ReplicaState.RESTORING) {
                     return 0;
                 }
                 radius = Math.min(radius, status.newFleetRadius() + 1);

@@ -1,26 +1,112 @@
 package tideline.sync.stream;
 
 import org.jspecify.annotations.Nullable;
+import tideline.sync.host.Environment;
+import tideline.sync.retention.LogLeases;
 import tideline.sync.uplink.BacklogSender;
+import tideline.sync.uplink.UplinkScheduler;
+import tideline.sync.wire.Peer;
 
-/** The sending of what a verdict promised. */
-public interface StreamSender extends BacklogSender {
+/**
+ * The sending of what a verdict promised. Whatever a stream carries, it is held to a window, takes its place in the
+ * depot's queue, and leases the part of the log that its receiver still needs. On the loop.
+ *
+ * @param <T> what the sender wants to be reminded of when a message is confirmed
+ */
+public abstract class StreamSender<T> implements BacklogSender {
     /** A receiver that confirms nothing for this long stops renewing its lease. */
-    long STALL_MILLIS = 300_000;
+    private static final long STALL_MILLIS = 300_000;
 
-    void onAck(long messages);
+    /** Where a stream goes, and the two things that it shares with all the others. */
+    public record Outlet(Peer peer, long stream, UplinkScheduler scheduler, LogLeases leases) {}
+
+    protected final Environment env;
+    protected final Peer peer;
+    protected final SendWindow<T> window;
+    private final long stream;
+    private final UplinkScheduler scheduler;
+    private final LogLeases leases;
+    private long progressMillis;
+
+    /** True at first, since an earlier stream may have left one. */
+    private boolean mayHoldLease = true;
+
+    protected StreamSender(Environment env, Outlet outlet) {
+        this.env = env;
+        peer = outlet.peer();
+        stream = outlet.stream();
+        scheduler = outlet.scheduler();
+        leases = outlet.leases();
+        window = new SendWindow<>(env.tuning().minWindowBytes());
+        progressMillis = env.nowMillis();
+    }
+
+    /** The receiver has confirmed so many messages. Confirming none accepts the verdict. */
+    public abstract void onAck(long messages);
 
     /** Called about twice a second. */
-    void renewLease();
+    public abstract void renewLease();
 
     /** Whether it can go no further, so that the receiver must ask again. */
-    boolean isStuck();
+    public abstract boolean isStuck();
 
-    long missingWrites();
+    public abstract long missingWrites();
 
-    @Nullable
-    Long etaSeconds();
+    public abstract @Nullable Long etaSeconds();
 
     /** Leaves the lease to expire, since the receiver may be back in a moment. */
-    void close();
+    public abstract void close();
+
+    @Override
+    public final Peer peer() {
+        return peer;
+    }
+
+    @Override
+    public final long stream() {
+        return stream;
+    }
+
+    @Override
+    public final long confirmedBytes() {
+        return window.confirmedBytes();
+    }
+
+    protected final boolean hasRoom() {
+        return window.hasRoom() && peer.isWritable();
+    }
+
+    /** Whether one more message of a backlog may go now. If not, this is pumped when it may. */
+    protected final boolean isAdmitted() {
+        return scheduler.admits(this);
+    }
+
+    /** @param keepsPlace whether the peer's next stream should inherit the time that this one has waited */
+    protected final void leaveQueue(boolean keepsPlace) {
+        if (keepsPlace) {
+            scheduler.interrupt(this);
+        } else {
+            scheduler.finish(this);
+        }
+    }
+
+    protected final void noteProgress() {
+        progressMillis = env.nowMillis();
+    }
+
+    /** Keeps the log from a position onward, unless the receiver has stalled through no fault of this end's. */
+    protected final void leaseFrom(long position, boolean waitsForSource) {
+        if (waitsForSource || env.nowMillis() - progressMillis < STALL_MILLIS || scheduler.isQueued(this)) {
+            leases.hold(peer.name(), position);
+            mayHoldLease = true;
+        }
+    }
+
+    /** Only once: a clone has the same name, and may be catching up beside this peer. */
+    protected final void releaseLease() {
+        if (mayHoldLease) {
+            leases.release(peer.name());
+        }
+        mayHoldLease = false;
+    }
 }

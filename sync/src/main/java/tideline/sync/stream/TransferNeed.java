@@ -13,8 +13,15 @@ import tideline.sync.wire.TransferProgress;
  * What a requester is to be sent. The verdict looks only at its log; this also counts what it has staged and asked for.
  *
  * @param held what need not be sent
+ * @param logEnd where the source's log ended at the verdict
  */
-public record TransferNeed(TransferPlan plan, CatchUpMethod method, CausalContext held, TransferProgress progress) {
+public record TransferNeed(
+        TransferPlan plan,
+        CatchUpMethod method,
+        CausalContext held,
+        TransferProgress progress,
+        long missingWrites,
+        long logEnd) {
 
     /** @param logged what the requester holds durably */
     public static TransferNeed of(
@@ -22,13 +29,21 @@ public record TransferNeed(TransferPlan plan, CatchUpMethod method, CausalContex
         boolean belowCutoff = verdict.kind() == Verdict.Kind.BELOW_CUTOFF;
         boolean compacted = mayCompact && resume != null && resume.compacted() && verdict.missingWrites() > 0;
         if (!belowCutoff && !compacted) {
-            return new TransferNeed(TransferPlan.DELTA, CatchUpMethod.DELTA, logged, TransferProgress.NONE);
+            return new TransferNeed(
+                    TransferPlan.DELTA,
+                    CatchUpMethod.DELTA,
+                    logged,
+                    TransferProgress.NONE,
+                    verdict.missingWrites(),
+                    log.end());
         }
         TransferProgress progress = resume == null ? TransferProgress.NONE : resume.progress();
         CausalContext held = logged.copy();
         held.add(progress.floor());
         CatchUpMethod method = belowCutoff ? CatchUpMethod.SNAPSHOT : CatchUpMethod.COMPACTED;
-        return new TransferNeed(planFor(progress, held, log), method, held, progress);
+        TransferPlan plan = planFor(progress, held, log);
+        long missingWrites = plan == TransferPlan.TAIL ? held.countMissing(log.newest()) : verdict.missingWrites();
+        return new TransferNeed(plan, method, held, progress, missingWrites, log.end());
     }
 
     private static TransferPlan planFor(TransferProgress progress, CausalContext held, LogExtent log) {

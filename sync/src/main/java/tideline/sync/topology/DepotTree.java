@@ -5,8 +5,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tideline.sync.catchup.CatchUpPermit;
 import tideline.sync.host.Environment;
+import tideline.sync.link.Link;
 import tideline.sync.link.Session;
+import tideline.sync.link.WriteTally;
 import tideline.sync.state.StallDetector;
 import tideline.sync.wire.Message.PeerStatus;
 
@@ -18,48 +21,37 @@ import tideline.sync.wire.Message.PeerStatus;
  * heap. When they cannot, the tree may be a forest. So a depot that is not getting what a standby peer announces
  * <em>grafts</em> that link on, and prunes it again once it brings duplicates, or nothing.
  */
-public final class DepotTree {
+public final class DepotTree implements StreamTree {
     /** How long one repair gets to work before the next is tried. */
     static final long GRAFT_MILLIS = 2_000;
 
     /** Longer than the gap between two heartbeats. */
     private static final long LATE_MILLIS = 1_800;
 
-    private static final long BYPASS_MILLIS = 2_500;
     private static final long REVIEW_MILLIS = 2_000;
     private static final long IDLE_MILLIS = 30_000;
 
-    /** What a link has brought since the last review. */
-    public static final class Tally {
-        private long freshWrites;
-        private long duplicates;
-        private long usefulMillis;
-
-        public void count(long fresh, long held, long nowMillis) {
-            freshWrites += fresh;
-            duplicates += held;
-            usefulMillis = fresh > 0 ? nowMillis : usefulMillis;
-        }
-    }
-
     private final Environment env;
+    private final CatchUpPermit permit;
     private final List<Session> grafts = new ArrayList<>();
     private long reviewMillis;
     private long nextGraftMillis;
     private int root;
 
-    DepotTree(Environment env) {
+    public DepotTree(Environment env, CatchUpPermit permit) {
+        this.permit = permit;
         this.env = env;
         this.reviewMillis = env.nowMillis();
         this.nextGraftMillis = reviewMillis;
     }
 
-    /** Equal on two depots if their chains of parents meet. */
-    int root() {
+    @Override
+    public int root() {
         return root;
     }
 
-    void choose(List<Session> sessions, boolean isFetchingBacklog) {
+    @Override
+    public void choose(List<Session> sessions) {
         grafts.retainAll(sessions);
         Session parent = parentAmong(sessions);
         root = parent != null && parent.heard().status() instanceof PeerStatus above
@@ -69,7 +61,7 @@ public final class DepotTree {
             prune(sessions);
         }
         if (env.nowMillis() >= nextGraftMillis
-                && !isFetchingBacklog
+                && !permit.isTaken()
                 && sessions.stream().noneMatch(DepotTree::isBeingBypassed)) {
             graft(sessions);
         }
@@ -77,7 +69,7 @@ public final class DepotTree {
             // A backlog is finished from where it was begun, however the tree changes meanwhile.
             session.want(session == parent
                     || grafts.contains(session)
-                    || (session.isDepot() && session.inbound().holdsTurn()));
+                    || (session.isDepot() && session.inbound().holdsPermit()));
         }
     }
 
@@ -97,27 +89,26 @@ public final class DepotTree {
     private @Nullable Session answeringAncestor(List<Session> earlier) {
         for (int place = earlier.size(); place > 0; ) {
             place = (place - 1) / env.tuning().fanOut();
-            if (answers(earlier.get(place))) {
+            if (earlier.get(place).link().isAnswering()) {
                 return earlier.get(place);
             }
         }
-        return earlier.stream().filter(DepotTree::answers).findFirst().orElse(null);
-    }
-
-    static boolean answers(Session session) {
-        return session.link().silentMillis() < BYPASS_MILLIS;
+        return earlier.stream()
+                .filter(session -> session.link().isAnswering())
+                .findFirst()
+                .orElse(null);
     }
 
     /** Grafts made while a depot's children are bypassing it would close loops, which bring every write twice. */
     private static boolean isBeingBypassed(Session session) {
         long silentMillis = session.link().silentMillis();
-        return session.isDepot() && silentMillis >= LATE_MILLIS && silentMillis < BYPASS_MILLIS + GRAFT_MILLIS;
+        return session.isDepot() && silentMillis >= LATE_MILLIS && silentMillis < Link.UNANSWERED_MILLIS + GRAFT_MILLIS;
     }
 
     /** Only a broken tree is repaired. One that is merely overloaded would be given the duplicates on top. */
     private void graft(List<Session> sessions) {
-        record Creditor(Session session, boolean needsSnapshot, long sinceMillis) {}
-        List<Creditor> creditors = new ArrayList<>();
+        record Candidate(Session session, boolean needsSnapshot, long sinceMillis) {}
+        List<Candidate> candidates = new ArrayList<>();
         for (Session session : sessions) {
             // A follower watches over its own uploads, and a graft would cost its yard a second stream.
             if (session.isStreaming() || session.isFollower()) {
@@ -126,17 +117,17 @@ public final class DepotTree {
             boolean needsSnapshot = session.heard().announcement().needsSnapshot();
             if (session.heard().deadlines().stallDetector() instanceof StallDetector stallDetector
                     && stallDetector.isHopeless(env)) {
-                creditors.add(new Creditor(session, needsSnapshot, stallDetector.sinceMillis()));
+                candidates.add(new Candidate(session, needsSnapshot, stallDetector.sinceMillis()));
             } else if (awaitsBacklogInAnotherTree(session)) {
-                creditors.add(new Creditor(session, needsSnapshot, env.nowMillis()));
+                candidates.add(new Candidate(session, needsSnapshot, env.nowMillis()));
             }
         }
-        if (!creditors.isEmpty()) {
-            creditors.sort(Comparator.comparing(Creditor::needsSnapshot).thenComparingLong(Creditor::sinceMillis));
-            Session chosen = creditors.getFirst().session();
+        if (!candidates.isEmpty()) {
+            candidates.sort(Comparator.comparing(Candidate::needsSnapshot).thenComparingLong(Candidate::sinceMillis));
+            Session chosen = candidates.getFirst().session();
             long nowMillis = env.nowMillis();
             grafts.add(chosen);
-            chosen.tally().usefulMillis = nowMillis;
+            chosen.tally().noteUseful(nowMillis);
             nextGraftMillis = nowMillis + GRAFT_MILLIS;
             reviewMillis = nowMillis + REVIEW_MILLIS;
         }
@@ -156,15 +147,13 @@ public final class DepotTree {
         long fresh = 0;
         long duplicates = 0;
         for (Session session : sessions) {
-            Tally tally = session.tally();
-            fresh += session.isDepot() ? tally.freshWrites : 0;
-            duplicates += session.isDepot() ? tally.duplicates : 0;
-            tally.freshWrites = 0;
-            tally.duplicates = 0;
+            WriteTally.Counts counts = session.tally().take();
+            fresh += session.isDepot() ? counts.fresh() : 0;
+            duplicates += session.isDepot() ? counts.duplicates() : 0;
         }
         if (!grafts.isEmpty() && duplicates * 20 > fresh) {
             grafts.removeLast();
         }
-        grafts.removeIf(graft -> nowMillis - graft.tally().usefulMillis > IDLE_MILLIS);
+        grafts.removeIf(graft -> nowMillis - graft.tally().usefulMillis() > IDLE_MILLIS);
     }
 }

@@ -2,11 +2,13 @@ package tideline.sync.topology;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
+import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.wire.Message.Hello;
 
 /**
@@ -16,7 +18,7 @@ import tideline.sync.wire.Message.Hello;
  * <p>A tunnel swallows attempts rather than failing them, so a new one starts about every second without waiting for
  * the last. The time from signal to first block then does not depend on any time-out.
  */
-public final class Dialler {
+final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
     private static final long MIN_RETRY_MILLIS = 500;
     private static final long MAX_RETRY_MILLIS = 1_000;
     private static final long SHUN_MILLIS = 5_000;
@@ -47,29 +49,30 @@ public final class Dialler {
     }
 
     private final Environment env;
-    private final LinkManager links;
-    private final boolean dialsNeighbours;
+    private final LinkTable links;
+    private final Function<String, Link> dial;
     private final boolean keepsAll;
     private final List<Route> routes = new ArrayList<>();
     private long holdUntilMillis = Long.MIN_VALUE;
     private boolean holding;
 
-    private Dialler(Environment env, LinkManager links, boolean dialsNeighbours) {
+    private Dialler(Environment env, LinkTable links, Function<String, Link> dial, boolean dialsNeighbours) {
         this.env = env;
         this.links = links;
-        this.dialsNeighbours = dialsNeighbours;
+        this.dial = dial;
+
         keepsAll = dialsNeighbours || env.isDepot();
     }
 
-    static Dialler ofPeers(Environment env, LinkManager links) {
-        Dialler dialler = new Dialler(env, links, false);
+    static Dialler ofPeers(Environment env, LinkTable links, Function<String, Link> dial) {
+        Dialler dialler = new Dialler(env, links, dial, false);
         dialler.use(env.settings().peers());
         dialler.startOver();
         return dialler;
     }
 
-    static Dialler ofNeighbours(Environment env, LinkManager links) {
-        return new Dialler(env, links, true);
+    static Dialler ofNeighbours(Environment env, LinkTable links, Function<String, Link> dial) {
+        return new Dialler(env, links, dial, true);
     }
 
     /** From now on dials these addresses and no others. Links that are up stay up. */
@@ -86,11 +89,12 @@ public final class Dialler {
         }
     }
 
-    /** Whether any peer is configured, other than this replica itself. */
+    @Override
     public boolean hasPeers() {
         return routes.stream().anyMatch(route -> !isSelf(route));
     }
 
+    @Override
     public boolean hasHeardFromAll() {
         return routes.stream().allMatch(route -> isSelf(route) || (route.name != null && links.isUp(route.name)));
     }
@@ -134,7 +138,7 @@ public final class Dialler {
                 route.lastFailure = reason;
             }
         }
-        if (link.session() != null && !keepsAll) {
+        if (link.hasBeenUp() && !keepsAll) {
             startOver();
         }
     }
@@ -184,7 +188,7 @@ public final class Dialler {
         long delayMillis = env.host().random().nextLong(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
         route.nextDialMillis = env.nowMillis() + delayMillis;
         env.loop().schedule(delayMillis, env::changed);
-        route.attempts.add(links.dial(route.address, dialsNeighbours));
+        route.attempts.add(dial.apply(route.address));
     }
 
     private boolean isSatisfied(Route route) {

@@ -3,7 +3,6 @@ package tideline.sync.topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.catchup.Inbound;
-import tideline.sync.catchup.Sink;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.model.CatchUpMethod;
@@ -24,10 +23,9 @@ record FetcherFitness(Upstream asRoot, boolean canServe, boolean isDeepInSnapsho
     private static final long YOUNG_LINK_MILLIS = 15_000;
 
     /** @param depot null unless one is linked and answering */
-    static FetcherFitness of(Sink sink, List<Session> sessions, @Nullable Session depot, boolean restoring) {
-        Environment env = sink.env();
-        boolean canLog = !sink.committer().isDiskFull()
-                && !sink.installation().isUnderWay()
+    static FetcherFitness of(
+            Environment env, boolean takesWrites, List<Session> sessions, @Nullable Session depot, boolean restoring) {
+        boolean canLog = takesWrites
                 && sessions.stream().allMatch(session -> session.inbound().stalledMillis() < STALL_MILLIS);
         List<String> self = List.of(env.name());
         if (depot == null) {

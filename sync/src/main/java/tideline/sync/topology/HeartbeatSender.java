@@ -65,13 +65,13 @@ final class HeartbeatSender {
             return session.isDepot();
         }
         return session.link().isNeighbour()
-                || (session.inbound().holdsTurn() && sessions.stream().anyMatch(NeighbourTree::isChild));
+                || (session.inbound().holdsPermit() && sessions.stream().anyMatch(NeighbourTree::isChild));
     }
 
     private static List<Owed> owed(List<Session> sessions) {
         List<Owed> owed = new ArrayList<>();
         for (Session session : sessions) {
-            if (session.heard().lack(session.isStreaming(), session.link().heardMillis()) instanceof UpstreamLag lag) {
+            if (session.heard().lag(session.isStreaming(), session.link().heardMillis()) instanceof UpstreamLag lag) {
                 owed.add(new Owed(session, lag));
             }
         }

@@ -1,8 +1,7 @@
 package tideline.sync.topology;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -10,21 +9,21 @@ import tideline.log.LogExtent;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
-import tideline.sync.link.Parts;
 import tideline.sync.link.PayloadPrefixes;
 import tideline.sync.link.Session;
-import tideline.sync.metadata.MetadataSaver;
+import tideline.sync.link.SessionFactory;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.KnownDepots;
+import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
-import tideline.sync.retention.Reclaimer;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.state.ReplicaStateTracker;
-import tideline.sync.wire.Message.CommonHeads;
+import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Comparison;
-import tideline.sync.wire.Message.Hello;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.WaitQuoted;
@@ -32,53 +31,69 @@ import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
 
 /** All of a replica's links, and the decisions that need a view of them all. */
-public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber.Peers {
+public final class LinkManager implements Link.Owner, Session.Owner, SnapshotInstallation.Barrier, Scrubber.Peers {
     private static final int MOST_LINKS = 8_192;
 
-    private final Parts parts;
+    /** What only the rest of the replica can say. */
+    public interface LocalState {
+        /** Whether a crash now would bring it back as restoring. */
+        boolean isSavedAsRestoring();
+
+        /** A train stays at its depot while it has a backlog to upload, or part of a snapshot that only that depot has. */
+        boolean mayChangeDepot();
+
+        /** How long a train that came to this depot now would queue. */
+        long newcomersWaitMillis();
+    }
+
     private final Environment env;
+    private final LocalState local;
+    private final FleetMembership fleet;
+    private final KnownDepots knownDepots;
+    private final SessionFactory sessionFactory;
+    private final StreamTree tree;
     private final ReplicaStateTracker stateTracker;
-    private final MetadataSaver memo;
     private final Scrubber scrubber;
-    private final Reclaimer reclaimer;
+    private final long instance;
     private final Dialler dialler;
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
-    private final DepotTree tree;
-    private final NeighbourTree neighbourTree;
     private final HeartbeatSender heartbeats;
     private final AbsentPeers absentPeers;
     private final SnapshotAcceptance snapshotAcceptance;
     private final PayloadPrefixes prefixes = new PayloadPrefixes();
-    private final List<Link> links = new ArrayList<>();
-
-    /** Replaced, never changed, so that a link may close while they are being visited. Oldest first. */
-    private List<Session> sessions = List.of();
+    private final LinkTable table = new LinkTable();
 
     public LinkManager(
-            Parts parts, ReplicaStateTracker stateTracker, MetadataSaver memo, Scrubber scrubber, Reclaimer reclaimer) {
-        this.parts = parts;
-        this.env = parts.env();
+            Environment env,
+            LocalState local,
+            FleetMembership fleet,
+            KnownDepots knownDepots,
+            SessionFactory sessionFactory,
+            StreamTree tree,
+            ReplicaStateTracker stateTracker,
+            Scrubber scrubber) {
+        this.env = env;
+        this.local = local;
+        this.fleet = fleet;
+        this.knownDepots = knownDepots;
+        this.sessionFactory = sessionFactory;
+        this.tree = tree;
         this.stateTracker = stateTracker;
-        this.memo = memo;
         this.scrubber = scrubber;
-        this.reclaimer = reclaimer;
-        dialler = Dialler.ofPeers(env, this);
-        neighbourDialler = Dialler.ofNeighbours(env, this);
-        neighboursFound(List.of());
-        tree = new DepotTree(env);
-        neighbourTree = new NeighbourTree(env, parts.sink(), stateTracker);
-        absentPeers = new AbsentPeers(env);
-        snapshotAcceptance = new SnapshotAcceptance(env, dialler, parts.source().depots());
-        heartbeats = new HeartbeatSender(env, stateTracker);
+        instance = env.host().random().nextLong();
+        dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
+        neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
+        heartbeats = new HeartbeatSender(env, stateTracker);
+        absentPeers = new AbsentPeers(env);
+        snapshotAcceptance = new SnapshotAcceptance(env, dialler, knownDepots);
+        neighboursFound(List.of());
     }
 
     public Connection.Listener accept(Connection connection) {
-        Link link = new Link(parts, this, prefixes, null, env.settings().hasNeighbours());
-        links.add(link);
-        link.open(connection);
-        if (links.size() > MOST_LINKS) {
+        Link link = open(null, env.settings().hasNeighbours(), _ -> connection);
+        if (table.size() > MOST_LINKS) {
             link.refuse(env.name() + " has too many links");
         }
         return link;
@@ -91,72 +106,72 @@ public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber
                 .toList());
     }
 
-    /** Does whatever the latest changes have made possible. */
+    /** Dials, chooses the links that will carry writes, and works out and announces the state. */
     public void settle() {
         dialler.pump();
-        if (env.settings().hasNeighbours()) {
-            neighbourDialler.pump();
-            neighbourTree.choose(sessions);
-        } else {
-            tree.choose(sessions, parts.sink().permit().isTaken());
-        }
+        neighbourDialler.pump();
+        tree.choose(table.sessions());
         publish();
-        heartbeats.announce(sessions, tree.root());
-        parts.source().broadcast().advance();
-        sessions.forEach(Session::pump);
+        heartbeats.announce(table.sessions(), tree.root());
+    }
+
+    public void pumpStreams() {
+        table.sessions().forEach(Session::pump);
     }
 
     public void tick() {
         dropSilent();
-        sessions.forEach(session -> session.outbound().renewLease());
-        boolean knowsOfDepots = dialler.hasPeers() || sessions.stream().anyMatch(Session::isDepot);
-        parts.source().logMaintenance().expectFellowDepots(env.isDepot() && knowsOfDepots);
-        heartbeats.exchangeMaps(sessions);
-        if (env.settings().hasNeighbours()) {
-            neighbourTree.tick(sessions);
-        }
-        sessions.forEach(session -> session.reclaiming().tick());
+        table.sessions().forEach(session -> session.outbound().renewLease());
+        heartbeats.exchangeMaps(table.sessions());
+        tree.tick(table.sessions());
+        table.sessions().forEach(Session::tickReclaiming);
         depotSwitch.tick();
-        int streams = (int) sessions.stream().filter(Session::isStreaming).count();
-        parts.source().scheduler().tick(streams);
         prefixes.trim(env.nowMillis());
-        parts.source().depots().forgetLongAbsent();
+        knownDepots.forgetLongAbsent();
     }
 
     public void closeAll() {
-        List.copyOf(links).forEach(link -> link.drop("this replica is stopping"));
+        table.links().forEach(link -> link.drop("this replica is stopping"));
+    }
+
+    /** Whether any is configured or linked. */
+    public boolean knowsOfDepots() {
+        return dialler.hasPeers() || table.sessions().stream().anyMatch(Session::isDepot);
+    }
+
+    public int streamCount() {
+        return (int) table.sessions().stream().filter(Session::isStreaming).count();
     }
 
     public List<ReplicaStatus.Link> describe() {
         dropSilent();
         return Stream.concat(
-                        sessions.stream().map(Session::describe),
+                        table.sessions().stream().map(Session::describe),
                         Stream.of(dialler, neighbourDialler).flatMap(each -> each.describeUnlinked().stream()))
                 .toList();
-    }
-
-    /** The peer that a train gets the fleet's writes from. */
-    public @Nullable String source() {
-        return sessions.stream()
-                .filter(session -> !env.isDepot() && session.isWanted())
-                .map(session -> session.link().name())
-                .findFirst()
-                .orElse(null);
     }
 
     public List<ReplicaStatus.Absent> describeAbsent() {
         return absentPeers.describe();
     }
 
+    /** The peer that a train gets the fleet's writes from. */
+    public @Nullable String source() {
+        return table.sessions().stream()
+                .filter(session -> !env.isDepot() && session.isWanted())
+                .map(session -> session.link().name())
+                .findFirst()
+                .orElse(null);
+    }
+
     public boolean isDepotCutOff() {
         return !env.isDepot()
-                && withoutNeighbours().stream()
+                && table.withoutNeighbours().stream()
                         .anyMatch(session -> session.heard().status() instanceof PeerStatus status && status.cutOff());
     }
 
-    /** A neighbour does not count, since it could not send them as a snapshot. */
     public boolean isHeldByPeer(ClockMap writes) {
-        return withoutNeighbours().stream()
+        return table.withoutNeighbours().stream()
                 .anyMatch(session -> session.heldByPeer().covers(writes));
     }
 
@@ -165,13 +180,13 @@ public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber
     public boolean isCutoffHeldByPeer() {
         LogExtent log = env.log().extent();
         return isHeldByPeer(log.oldest())
-                || withoutNeighbours().stream()
+                || table.withoutNeighbours().stream()
                         .anyMatch(session -> session.outbound().isConfirmedThrough(log.start()));
     }
 
     @Override
     public List<Peer> depots() {
-        return sessions.stream()
+        return table.sessions().stream()
                 .filter(Session::isDepot)
                 .<Peer>map(Session::link)
                 .toList();
@@ -179,12 +194,12 @@ public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber
 
     @Override
     public void beforeInstall() {
-        sessions.forEach(session -> session.outbound().suspend(true));
+        table.sessions().forEach(session -> session.outbound().suspend(true));
     }
 
     @Override
     public void afterInstall(boolean installed) {
-        for (Session session : sessions) {
+        for (Session session : table.sessions()) {
             session.outbound().suspend(false);
             if (installed) {
                 // The log's end has not moved, so only a map can tell the peers how much more there is here now.
@@ -193,13 +208,12 @@ public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber
         }
     }
 
-    Link dial(String address, boolean isNeighbour) {
-        Link link = new Link(parts, this, prefixes, address, isNeighbour);
-        links.add(link);
-        link.open(env.host().network().dial(address, link));
-        return link;
+    @Override
+    public boolean isRestoring() {
+        return stateTracker.isRestoring();
     }
 
+    @Override
     public void onGreeted(Link link) {
         diallerOf(link).onGreeted(link);
         depotSwitch.onGreeted(link);
@@ -209,48 +223,63 @@ public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber
         env.changed();
     }
 
-    public void onRefused(Link link) {
-        diallerOf(link).shun(link);
-    }
-
-    /** Whether an accepted link may go on. Two depots may dial each other at once, and must keep the same link. */
-    public boolean makeRoomFor(Link accepted) {
-        for (Link other : List.copyOf(links)) {
-            if (other != accepted && other.hasProceeded() && isSameInstance(other.hello(), accepted.hello())) {
-                if (other.address() != null && env.name().compareTo(accepted.name()) < 0) {
-                    return false;
-                }
-                other.drop("it has dialled again");
-            }
+    @Override
+    public void onEnquiry(Link link, Message enquiry) {
+        if (enquiry instanceof WaitQuoted quote) {
+            depotSwitch.on(link, quote);
+        } else if (enquiry instanceof WaitWanted wanted && couldServe(wanted)) {
+            link.send(
+                    new WaitQuoted(local.newcomersWaitMillis(), env.isBelowCutoff(env.causalContext(wanted.newest()))));
         }
-        return true;
     }
 
-    public void onUp(Session session, MapAnnouncement sent, CommonHeads common) {
-        snapshotAcceptance.onLinkUp(sessions);
-        sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
-        absentPeers.returned(session.link().name());
-        noteIfDepot(session.link());
+    @Override
+    public boolean makeRoomFor(Link accepted) {
+        return table.makeRoomFor(accepted, env.name());
+    }
+
+    @Override
+    public Session startSession(Link link, Link.Handshake handshake) {
+        Session session = sessionFactory.start(link, handshake, this);
+        snapshotAcceptance.onLinkUp(table.sessions());
+        table.add(session);
+        return session;
+    }
+
+    @Override
+    public void onUp(Link link, Link.Handshake handshake) {
+        Session session = table.sessionOf(link);
+        env.report(new ReplicaEvent.LinkUp(link.name(), link.role(), link.version()));
+        absentPeers.returned(link.name());
+        noteIfDepot(link);
         depotSwitch.onUp(session);
-        if (parts.logged().firstMissing(common.yours(), 0) < common.yours().size()) {
-            stateTracker.onOldDisk(session.link().name(), dialler);
+        if (!env.causalContext(env.newest()).covers(handshake.common().yours())) {
+            stateTracker.onOldDisk(link.name(), dialler);
         }
         // The map that opened the link may have been overtaken by a snapshot, or by the end of restoring.
+        MapAnnouncement sent = handshake.sent();
         if (sent.restoring() != isRestoring() || env.isBelowCutoff(env.causalContext(sent.newest()))) {
             session.sendMap(true);
         }
         reconsider();
     }
 
-    public void onClosed(Link link, String reason, long undeliveredWrites) {
-        links.remove(link);
+    @Override
+    public void onRefused(Link link) {
+        diallerOf(link).shun(link);
+    }
+
+    @Override
+    public void onClosed(Link link, String reason) {
+        long undeliveredWrites = link.hasBeenUp() ? table.sessionOf(link).close() : 0;
+        table.remove(link);
         diallerOf(link).onClosed(link, reason);
         depotSwitch.onClosed(link);
-        if (link.session() instanceof Session closed) {
-            sessions = sessions.stream().filter(session -> session != closed).toList();
+        if (link.hasBeenUp()) {
+            env.report(new ReplicaEvent.LinkDown(link.name(), reason));
             scrubber.onLinkClosed(link);
             noteIfDepot(link);
-            if (env.isDepot() && !isUp(link.name())) {
+            if (env.isDepot() && !table.isUp(link.name())) {
                 absentPeers.left(link, undeliveredWrites);
             }
             publish();
@@ -258,68 +287,55 @@ public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber
         env.changed();
     }
 
-    /** Something was heard that may make the published state untrue, which cannot wait for the next settling. */
+    @Override
     public void reconsider() {
         publish();
         env.changed();
     }
 
-    /** A train stays while it has a backlog of its own to upload, and while it has part of a snapshot that only this depot has. */
+    @Override
     public void onInvitedElsewhere(Session depot) {
-        if (!env.isDepot()
-                && parts.source().confirmations().unsentWrites() <= env.tuning().liveWrites()
-                && parts.sink().installation().hasNothingStaged()) {
+        if (!env.isDepot() && local.mayChangeDepot()) {
             depotSwitch.lookBeyond(depot);
         }
+    }
+
+    @Override
+    public void onComparison(Peer peer, Comparison message) {
+        scrubber.on(peer, message);
+    }
+
+    @Override
+    public boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
+        return snapshotAcceptance.accepts(offering, offeredMillis, table.sessions(), isRestoring());
+    }
+
+    private Link dial(String address, boolean isNeighbour) {
+        return open(address, isNeighbour, listener -> env.host().network().dial(address, listener));
+    }
+
+    private Link open(
+            @Nullable String address, boolean isNeighbour, Function<Connection.Listener, Connection> connect) {
+        Link link = new Link(env, this, fleet, prefixes, address, isNeighbour, connect);
+        table.add(link);
+        link.sayHello(instance);
+        return link;
     }
 
     /**
      * A depot that is behind, or is cut off from the others, would make no train current, and so quotes no wait. Nor
      * does one that lacks what the train is waiting for: with nothing to send, it would draw the whole queue.
      */
-    public void quoteWait(Link link, WaitWanted wanted) {
-        if (env.isDepot()
+    private boolean couldServe(WaitWanted wanted) {
+        return env.isDepot()
                 && stateTracker.state() == ReplicaState.CURRENT
                 && !stateTracker.report().cutOff()
-                && env.causalContext(env.newest()).covers(wanted.awaited())) {
-            boolean needsSnapshot = env.isBelowCutoff(env.causalContext(wanted.newest()));
-            link.send(new WaitQuoted(parts.source().scheduler().newcomersWaitMillis(), needsSnapshot));
-        }
-    }
-
-    public void onWaitQuoted(Link link, WaitQuoted quote) {
-        depotSwitch.on(link, quote);
-    }
-
-    public void onComparison(Link link, Comparison message) {
-        scrubber.on(link, message);
-    }
-
-    public Reclaimer reclaimer() {
-        return reclaimer;
-    }
-
-    public boolean isRestoring() {
-        return stateTracker.isRestoring();
-    }
-
-    boolean isUp(String name) {
-        return sessions.stream().anyMatch(session -> session.link().name().equals(name));
-    }
-
-    /** Whether there is a link to such a peer that is up, or is about to be. */
-    boolean anyChosen(Predicate<Hello> peer) {
-        return links.stream()
-                .anyMatch(link -> link.hasProceeded() && link.hello() instanceof Hello hello && peer.test(hello));
-    }
-
-    public boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
-        return snapshotAcceptance.accepts(offering, offeredMillis, sessions, isRestoring());
+                && env.causalContext(env.newest()).covers(wanted.awaited());
     }
 
     private void noteIfDepot(Link link) {
         if (env.isDepot() && link.role() == Role.DEPOT) {
-            parts.source().depots().note(link.name(), link.version(), isUp(link.name()));
+            knownDepots.note(link.name(), link.version(), table.isUp(link.name()));
         }
     }
 
@@ -327,25 +343,12 @@ public final class LinkManager implements SnapshotInstallation.Barrier, Scrubber
         return link.isNeighbour() ? neighbourDialler : dialler;
     }
 
-    private List<Session> withoutNeighbours() {
-        return sessions.stream()
-                .filter(session -> !session.link().isNeighbour())
-                .toList();
-    }
-
     private void dropSilent() {
-        List.copyOf(links).forEach(Link::dropIfSilent);
+        table.links().forEach(Link::dropIfSilent);
     }
 
     private void publish() {
-        sessions.forEach(Session::updateTargets);
-        stateTracker.publish(withoutNeighbours(), dialler, memo);
-    }
-
-    private static boolean isSameInstance(@Nullable Hello one, @Nullable Hello other) {
-        return one != null
-                && other != null
-                && one.instance() == other.instance()
-                && one.name().equals(other.name());
+        table.sessions().forEach(Session::updateDeadlines);
+        stateTracker.publish(table.withoutNeighbours(), dialler, local.isSavedAsRestoring());
     }
 }

@@ -3,9 +3,10 @@ package tideline.sync.topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.catchup.Sink;
+import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaEvent;
@@ -19,7 +20,7 @@ import tideline.sync.wire.Upstream;
  * depot. A stream never sends back what it brought, so nothing is echoed. A wrong choice, even a loop, costs only time.
  * docs/neighbours.md has the rules.
  */
-final class NeighbourTree {
+public final class NeighbourTree implements StreamTree {
     /** Long enough for the news of a lost parent to cross the yard, so that only the best orphan goes to the depot. */
     private static final long ORPHAN_MILLIS = 300;
 
@@ -37,7 +38,7 @@ final class NeighbourTree {
     private record Orphan(long untilMillis) implements Phase {}
 
     private final Environment env;
-    private final Sink sink;
+    private final BooleanSupplier canLog;
     private final ReplicaStateTracker stateTracker;
     private final FollowerWatchdog watch;
     private final OwnLinkTrial trial;
@@ -48,12 +49,14 @@ final class NeighbourTree {
 
     private Phase phase = new Root();
 
-    NeighbourTree(Environment env, Sink sink, ReplicaStateTracker stateTracker) {
+    /** @param canLog false while the disk is full, or a snapshot is being installed */
+    public NeighbourTree(
+            Environment env, Confirmations confirmations, BooleanSupplier canLog, ReplicaStateTracker stateTracker) {
         this.env = env;
-        this.sink = sink;
+        this.canLog = canLog;
         this.stateTracker = stateTracker;
-        watch = new FollowerWatchdog(env, sink.confirmations());
-        trial = new OwnLinkTrial(env, sink.confirmations());
+        watch = new FollowerWatchdog(env, confirmations);
+        trial = new OwnLinkTrial(env, confirmations);
         blocklist = new FetcherBlocklist(env);
     }
 
@@ -61,8 +64,10 @@ final class NeighbourTree {
         return session.link().isNeighbour() && session.isWantedByPeer();
     }
 
-    void choose(List<Session> sessions) {
-        var fitness = FetcherFitness.of(sink, sessions, answeringDepot(sessions), stateTracker.isRestoring());
+    @Override
+    public void choose(List<Session> sessions) {
+        var fitness = FetcherFitness.of(
+                env, canLog.getAsBoolean(), sessions, answeringDepot(sessions), stateTracker.isRestoring());
         List<ParentCandidate> candidates =
                 candidatesAmong(sessions, fitness.asRoot().reachesDepot());
         phase = switch (phase) {
@@ -89,7 +94,8 @@ final class NeighbourTree {
         }
     }
 
-    void tick(List<Session> sessions) {
+    @Override
+    public void tick(List<Session> sessions) {
         sessions.stream()
                 .filter(Session::isStreaming)
                 .forEach(session -> session.neighbouring().tick());
@@ -205,7 +211,7 @@ final class NeighbourTree {
     private static @Nullable Session answeringDepot(List<Session> sessions) {
         return sessions.stream()
                 .filter(Session::isDepot)
-                .filter(DepotTree::answers)
+                .filter(session -> session.link().isAnswering())
                 .findFirst()
                 .orElse(null);
     }

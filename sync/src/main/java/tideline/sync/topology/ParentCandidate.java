@@ -18,7 +18,7 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
     static List<ParentCandidate> among(List<Session> sessions, String self) {
         Set<String> answering = new HashSet<>();
         Set<String> unusable = new HashSet<>();
-        sessions.forEach(session -> (DepotTree.answers(session) ? answering : unusable)
+        sessions.forEach(session -> (session.link().isAnswering() ? answering : unusable)
                 .add(session.link().name()));
         // A train that has restarted has a new link beside its silent one.
         unusable.removeAll(answering);
@@ -28,7 +28,7 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
         for (Session session : sessions) {
             if (session.neighbouring().peerPlace() instanceof TreePlace place
                     && place.offered() instanceof Upstream upstream
-                    && DepotTree.answers(session)
+                    && session.link().isAnswering()
                     && session.allowsDeltas()
                     && upstream.path().size() < Upstream.LONGEST_PATH
                     && upstream.path().stream().noneMatch(unusable::contains)) {

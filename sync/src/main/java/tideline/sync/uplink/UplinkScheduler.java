@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Environment;
-import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Peer;
@@ -41,11 +40,11 @@ public final class UplinkScheduler {
 
     private boolean awaitsTokens;
 
-    public UplinkScheduler(Environment env, LinkCounters counters) {
+    public UplinkScheduler(Environment env) {
         this.env = env;
-        link = new LinkMeter(() -> counters.bytesSent, env.nowMillis());
+        link = new LinkMeter(() -> env.counters().bytesSent, env.nowMillis());
         long stated = env.tuning().uplinkBytesPerSecond();
-        statedRate = stated == 0 ? null : new TokenBucket(stated, () -> counters.bytesSent, env.nowMillis());
+        statedRate = stated == 0 ? null : new TokenBucket(stated, () -> env.counters().bytesSent, env.nowMillis());
     }
 
     /** Whether the sender may read and send one more message of its backlog. If not, it is pumped when it may. */

@@ -1,5 +1,9 @@
 package tideline.sync.wire;
 
+import static tideline.sync.wire.WireFields.bounded;
+import static tideline.sync.wire.WireFields.readEnum;
+import static tideline.sync.wire.WireFields.readMap;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +14,6 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
-import tideline.record.block.Block;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -57,10 +60,6 @@ import tideline.sync.wire.Message.Writes;
  */
 public final class Codec {
     public static final int MAX_HELLO_BYTES = 2048 + Membership.MOST_DEPOTS * Long.BYTES;
-    public static final int MAX_FRAME_BYTES = Block.MAX_BYTES + (8 << 20);
-
-    /** Forty times the fleet that this was built for. It bounds what a peer can make a link remember. */
-    private static final int MAX_MAP_ENTRIES = 100_000;
 
     private static final long MAX_COUNT = 1L << 60;
 
@@ -95,7 +94,7 @@ public final class Codec {
 
     /** The parts of one frame. Blocks and chunks are parts of their own, so they are not copied. */
     public byte[][] encode(Message message) {
-        if (ProtocolVersions.introducing(message.getClass()) > version) {
+        if (Message.firstVersionWith(message.getClass()) > version) {
             throw new IllegalStateException("%s on a link of version %d".formatted(message.getClass(), version));
         }
         ByteWriter out = new ByteWriter();
@@ -121,7 +120,7 @@ public final class Codec {
                         .signedLong(m.sentMillis())
                         .signedLong(m.echoMillis())
                         .signedLong(m.wallMillis());
-                writeStance(m.status(), out.varLong(m.logEnd()).varLong(m.unsentWrites()));
+                writeStatus(m.status(), out.varLong(m.logEnd()).varLong(m.unsentWrites()));
             }
             case Request m -> {
                 writeNewest(m.newest(), out.oneByte('R').varLong(m.stream()));
@@ -211,7 +210,7 @@ public final class Codec {
             case 'M' -> new MapAnnouncement(readNewest(in), in.bool(), in.bool(), in.bool());
             case 'C' -> new CommonHeads(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
             case 'B' ->
-                new Heartbeat(in.signedLong(), in.signedLong(), in.signedLong(), count(in), count(in), readStance(in));
+                new Heartbeat(in.signedLong(), in.signedLong(), in.signedLong(), count(in), count(in), readStatus(in));
             case 'R' ->
                 new Request(count(in), readNewest(in), bounded(ClockMap.readFrom(in)), in.fixedLong(), count(in));
             case 'L' -> new Ancestry(count(in), in.list(Clock::readFrom), in.bool());
@@ -246,12 +245,8 @@ public final class Codec {
         };
         in.expectEnd();
         MalformedException.unless(
-                ProtocolVersions.introducing(message.getClass()) <= version, "message from a later version");
+                Message.firstVersionWith(message.getClass()) <= version, "message from a later version");
         return message;
-    }
-
-    static <E extends Enum<E>> E readEnum(ByteReader in, E[] values) {
-        return values[(int) in.upTo(values.length - 1)];
     }
 
     private void writeNewest(ClockMap newest, ByteWriter out) {
@@ -263,15 +258,6 @@ public final class Codec {
         return received.remember(readMap(received.last, in));
     }
 
-    static ClockMap readMap(ClockMap base, ByteReader in) {
-        return bounded(ClockMap.readChanges(base, in));
-    }
-
-    private static ClockMap bounded(ClockMap map) {
-        MalformedException.unless(map.size() <= MAX_MAP_ENTRIES, "map is too large");
-        return map;
-    }
-
     private static Hello readHello(ByteReader in) {
         return new Hello(
                 ProtocolVersions.read(in),
@@ -281,14 +267,14 @@ public final class Codec {
                 Membership.readFrom(in));
     }
 
-    private static void writeStance(PeerStatus status, ByteWriter out) {
+    private static void writeStatus(PeerStatus status, ByteWriter out) {
         out.oneByte(status.state().ordinal()).bool(status.cutOff()).bool(status.wantsStream());
         out.list(status.lags(), (lag, _) -> lag.witness().writeTo(out.varLong(lag.hops())));
 
         out.varLong(status.newFleetRadius()).fixedInt(status.root());
     }
 
-    private static PeerStatus readStance(ByteReader in) {
+    private static PeerStatus readStatus(ByteReader in) {
         return new PeerStatus(
                 readEnum(in, ReplicaState.values()),
                 in.bool(),

@@ -60,7 +60,7 @@ public record Membership(Stage stage, @Nullable String name, List<Long> depots) 
     }
 
     public static Membership readFrom(ByteReader in) {
-        Stage stage = Codec.readEnum(in, Stage.values());
+        Stage stage = WireFields.readEnum(in, Stage.values());
         String name = in.string();
         List<Long> depots = in.list(ByteReader::fixedLong);
         MalformedException.unless(name.length() <= 256 && depots.size() <= MOST_DEPOTS, "membership is too large");

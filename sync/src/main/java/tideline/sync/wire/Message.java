@@ -10,7 +10,9 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.record.Key;
+import tideline.record.block.Block;
 import tideline.sync.model.KeyInterval;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
@@ -21,6 +23,12 @@ import tideline.sync.model.TransferPlan;
  * <p>A message's fields never change once it is released. To say more, add a kind and mark it {@link Since}.
  */
 public sealed interface Message {
+    int MAX_FRAME_BYTES = Block.MAX_BYTES + (8 << 20);
+
+    /** The first version of the protocol that has this kind of message. */
+    static int firstVersionWith(Class<? extends Message> kind) {
+        return kind.getAnnotation(Since.class) instanceof Since since ? since.value() : ProtocolVersions.OLDEST;
+    }
 
     /**
      * @param version the newest that the sender speaks, of those that this build knows
@@ -63,7 +71,12 @@ public sealed interface Message {
      */
     record Heartbeat(
             long sentMillis, long echoMillis, long wallMillis, long logEnd, long unsentWrites, PeerStatus status)
-            implements Message {}
+            implements Message {
+        public static final long INTERVAL_MILLIS = 1_000;
+
+        /** A link that brings nothing for this long is down. */
+        public static final long SILENCE_MILLIS = 10_000;
+    }
 
     /**
      * The part of a heartbeat that is sent at once when it changes.
@@ -117,7 +130,7 @@ public sealed interface Message {
         }
 
         static PrefixHeld readFrom(ByteReader in) {
-            return new PrefixHeld((int) in.upTo(Codec.MAX_FRAME_BYTES), in.fixedLong(), in.string(), in.varLong());
+            return new PrefixHeld((int) in.upTo(MAX_FRAME_BYTES), in.fixedLong(), in.string(), in.varLong());
         }
     }
 

@@ -46,7 +46,7 @@ public final class PayloadPrefix {
 
     private static Optional<PayloadPrefix> of(List<byte[]> parts, long through) {
         int sizeBytes = sizeOf(parts);
-        return sizeBytes < MIN_BYTES || sizeBytes > Codec.MAX_FRAME_BYTES
+        return sizeBytes < MIN_BYTES || sizeBytes > Message.MAX_FRAME_BYTES
                 ? Optional.empty()
                 : Optional.of(new PayloadPrefix(join(parts), through));
     }
@@ -101,7 +101,7 @@ public final class PayloadPrefix {
     public byte[] complete(Continuation continuation) {
         List<byte[]> parts = new ArrayList<>(List.of(continuation.header(), bytes));
         parts.addAll(continuation.rest());
-        MalformedException.unless(sizeOf(parts) <= Codec.MAX_FRAME_BYTES, "a frame is too long");
+        MalformedException.unless(sizeOf(parts) <= Message.MAX_FRAME_BYTES, "a frame is too long");
         return join(parts);
     }
 

@@ -1,7 +1,6 @@
 package tideline.sync.wire;
 
 import java.util.OptionalLong;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Role;
 
 /** The other end of a link, as the streams on it see it. */
@@ -21,7 +20,7 @@ public interface Peer {
 
     /** Whether this link's version has that kind of message. */
     default boolean canTake(Class<? extends Message> kind) {
-        return ProtocolVersions.introducing(kind) <= version();
+        return Message.firstVersionWith(kind) <= version();
     }
 
     /** @throws IllegalStateException unless the peer {@link #canTake} it */

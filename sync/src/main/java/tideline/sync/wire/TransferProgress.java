@@ -26,7 +26,8 @@ public record TransferProgress(ClockMap floor, ClockMap ceiling, byte[] nextKey,
     }
 
     static TransferProgress readFrom(ClockMap known, ByteReader in) {
-        return new TransferProgress(Codec.readMap(known, in), Codec.readMap(known, in), readKey(in), in.bool());
+        return new TransferProgress(
+                WireFields.readMap(known, in), WireFields.readMap(known, in), readKey(in), in.bool());
     }
 
     static byte[] readKey(ByteReader in) {

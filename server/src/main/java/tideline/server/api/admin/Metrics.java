@@ -158,14 +158,19 @@ public final class Metrics {
                 "link_missing_writes",
                 "Writes that the peer has for us.",
                 links,
-                ReplicaStatus.Link::missingWrites);
+                link -> link.incoming().missingWrites());
         byPeer(
                 out,
                 "link_queue_place",
                 "Our place in the peer's queue, or 0.",
                 links,
-                link -> Objects.requireNonNullElse(link.queuePlace(), 0));
-        byPeer(out, "link_peer_missing_writes", "Writes that it lacks.", links, ReplicaStatus.Link::peerMissingWrites);
+                link -> Objects.requireNonNullElse(link.incoming().queuePlace(), 0));
+        byPeer(
+                out,
+                "link_peer_missing_writes",
+                "Writes that it lacks.",
+                links,
+                link -> link.outgoing().missingWrites());
         byPeer(
                 out,
                 "link_peer_follows_neighbour",

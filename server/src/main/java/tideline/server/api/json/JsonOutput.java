@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tideline.server.http.Response;
+import tideline.sync.model.ReplicaStatus;
 
 /** JSON answers. */
 public final class JsonOutput {
@@ -61,10 +62,19 @@ public final class JsonOutput {
 
     /** A record's components as members, named in snake case. A mapping library would cost each replica megabytes. */
     public static void writeMembers(JsonGenerator json, Record record) throws IOException {
+        writeMembers(json, "", record);
+    }
+
+    private static void writeMembers(JsonGenerator json, String prefix, Record record) throws IOException {
         for (RecordComponent component : record.getClass().getRecordComponents()) {
-            json.writeFieldName(snakeCase(component.getName()));
             try {
-                writeValue(json, component.getAccessor().invoke(record));
+                Object value = component.getAccessor().invoke(record);
+                if (component.getAnnotation(ReplicaStatus.Inlined.class) instanceof ReplicaStatus.Inlined inlined) {
+                    writeMembers(json, inlined.prefix(), (Record) value);
+                } else {
+                    json.writeFieldName(prefix + snakeCase(component.getName()));
+                    writeValue(json, value);
+                }
             } catch (ReflectiveOperationException e) {
                 throw new LinkageError("cannot read " + component, e);
             }

@@ -9,7 +9,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
-import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
 
 /**
  * The file of a transfer's entries, each {@code length:4 CRC-32C:4 bytes}. Any prefix of it is a transfer that was
@@ -60,7 +60,7 @@ final class TransferSpool {
         Disk.File open = Objects.requireNonNull(file);
         ByteReader header = new ByteReader(open.read(offset, HEADER_BYTES));
         int length = header.fixedInt();
-        MalformedException.unless(length > 0 && length <= Codec.MAX_FRAME_BYTES, "the spool is damaged");
+        MalformedException.unless(length > 0 && length <= Message.MAX_FRAME_BYTES, "the spool is damaged");
         byte[] body = open.read(offset + HEADER_BYTES, length);
         MalformedException.unless(header.fixedInt() == Checksums.of(body, 0, body.length), "the spool is damaged");
         return new Found(SpoolEntry.readFrom(new ByteReader(body)), offset + HEADER_BYTES + length);

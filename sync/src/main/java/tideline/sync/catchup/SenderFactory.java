@@ -1,0 +1,61 @@
+package tideline.sync.catchup;
+
+import org.jspecify.annotations.Nullable;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.delta.DeltaSender;
+import tideline.sync.delta.LiveBroadcast;
+import tideline.sync.delta.PeerFrontier;
+import tideline.sync.host.Environment;
+import tideline.sync.retention.LogLeases;
+import tideline.sync.retention.LogMaintenance;
+import tideline.sync.snapshot.SnapshotPool;
+import tideline.sync.snapshot.SnapshotSender;
+import tideline.sync.stream.StreamSender;
+import tideline.sync.stream.TransferNeed;
+import tideline.sync.uplink.UplinkScheduler;
+import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Peer;
+
+/** Starts a replica's outbound streams, and gives each what they all share. */
+public final class SenderFactory {
+    private final Environment env;
+    private final UplinkScheduler scheduler;
+    private final LogLeases leases;
+    private final LogMaintenance logMaintenance;
+    private final LiveBroadcast broadcast;
+    private final SnapshotPool snapshots;
+    private final Confirmations confirmations;
+
+    public SenderFactory(
+            Environment env,
+            UplinkScheduler scheduler,
+            LogLeases leases,
+            LogMaintenance logMaintenance,
+            LiveBroadcast broadcast,
+            SnapshotPool snapshots,
+            Confirmations confirmations) {
+        this.env = env;
+        this.scheduler = scheduler;
+        this.leases = leases;
+        this.logMaintenance = logMaintenance;
+        this.broadcast = broadcast;
+        this.snapshots = snapshots;
+        this.confirmations = confirmations;
+    }
+
+    /** Null if there is nothing that this peer can be sent. */
+    @Nullable
+    StreamSender<?> start(Peer peer, Request request, TransferNeed need, PeerFrontier frontier) {
+        var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases);
+        return switch (need.plan()) {
+            case DELTA, TAIL -> new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, logMaintenance);
+            case SNAPSHOT -> peer.isNeighbour() ? null : new SnapshotSender(env, outlet, need, request, snapshots);
+            case DIVERGED -> null;
+        };
+    }
+
+    /** The peer wants no stream, so the log need not be kept for it. */
+    void cancel(Peer peer) {
+        leases.release(peer.name());
+    }
+}

@@ -1,0 +1,57 @@
+package tideline.sync.link;
+
+import java.util.function.BiFunction;
+import tideline.sync.catchup.Inbound;
+import tideline.sync.catchup.Outbound;
+import tideline.sync.commit.Applier;
+import tideline.sync.commit.Confirmations;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.host.Environment;
+import tideline.sync.retention.Reclaimer;
+import tideline.sync.state.PeerAnnouncements;
+import tideline.sync.wire.Message.CommonHeads;
+import tideline.sync.wire.Peer;
+
+/** Starts the session of each link that comes up, with a stream in each direction. */
+public final class SessionFactory {
+    private final Environment env;
+    private final BiFunction<Peer, Inbound.Listener, Inbound> inbounds;
+    private final BiFunction<Peer, CommonHeads, Outbound> outbounds;
+    private final Confirmations confirmations;
+    private final Applier applier;
+    private final Reclaimer reclaimer;
+    private final TrackedMap logged;
+    private final TrackedMap readable;
+
+    public SessionFactory(
+            Environment env,
+            BiFunction<Peer, Inbound.Listener, Inbound> inbounds,
+            BiFunction<Peer, CommonHeads, Outbound> outbounds,
+            Confirmations confirmations,
+            Applier applier,
+            Reclaimer reclaimer,
+            TrackedMap readable) {
+        this.env = env;
+        this.inbounds = inbounds;
+        this.outbounds = outbounds;
+        this.confirmations = confirmations;
+        this.applier = applier;
+        this.reclaimer = reclaimer;
+        this.readable = readable;
+        logged = new TrackedMap(env.lineage(), env::newest);
+    }
+
+    public Session start(Link link, Link.Handshake handshake, Session.Owner owner) {
+        return new Session(
+                env,
+                owner,
+                link,
+                handshake.sent(),
+                new PeerAnnouncements(env, link.role(), handshake.received(), logged, readable, applier),
+                listener -> inbounds.apply(link, listener),
+                outbounds.apply(link, handshake.common()),
+                confirmations,
+                applier,
+                reclaimer);
+    }
+}

@@ -1,0 +1,93 @@
+package tideline.sync.topology;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.link.Link;
+import tideline.sync.link.Session;
+import tideline.sync.wire.Message.Hello;
+
+/** A replica's open links, and the sessions of those that are up. */
+final class LinkTable {
+    private final List<Link> links = new ArrayList<>();
+    private final Map<Link, Session> byLink = new HashMap<>();
+
+    /** Replaced, never changed, so that a link may close while they are being visited. */
+    private List<Session> sessions = List.of();
+
+    /** A copy, for the same reason. */
+    List<Link> links() {
+        return List.copyOf(links);
+    }
+
+    /** Oldest first. */
+    List<Session> sessions() {
+        return sessions;
+    }
+
+    /** A neighbour's word says nothing about the fleet, and it sends no snapshots. */
+    List<Session> withoutNeighbours() {
+        return sessions.stream()
+                .filter(session -> !session.link().isNeighbour())
+                .toList();
+    }
+
+    int size() {
+        return links.size();
+    }
+
+    Session sessionOf(Link link) {
+        return Objects.requireNonNull(byLink.get(link));
+    }
+
+    boolean isUp(String name) {
+        return sessions.stream().anyMatch(session -> session.link().name().equals(name));
+    }
+
+    /** Whether there is a link to such a peer that is up, or is about to be. */
+    boolean anyChosen(Predicate<Hello> peer) {
+        return links.stream()
+                .anyMatch(link -> link.hasProceeded() && link.hello() instanceof Hello hello && peer.test(hello));
+    }
+
+    void add(Link link) {
+        links.add(link);
+    }
+
+    void add(Session session) {
+        byLink.put(session.link(), session);
+        sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
+    }
+
+    void remove(Link link) {
+        links.remove(link);
+        if (byLink.remove(link) instanceof Session closed) {
+            sessions = sessions.stream().filter(session -> session != closed).toList();
+        }
+    }
+
+    /** Whether an accepted link may go on. Two depots may dial each other at once, and must keep the same link. */
+    boolean makeRoomFor(Link accepted, String ownName) {
+        for (Link other : links()) {
+            if (other != accepted && other.hasProceeded() && isSameInstance(other.hello(), accepted.hello())) {
+                if (other.address() != null && ownName.compareTo(accepted.name()) < 0) {
+                    return false;
+                }
+                other.drop("it has dialled again");
+            }
+        }
+        return true;
+    }
+
+    private static boolean isSameInstance(@Nullable Hello one, @Nullable Hello other) {
+        return one != null
+                && other != null
+                && one.instance() == other.instance()
+                && one.name().equals(other.name());
+    }
+}

@@ -1,0 +1,18 @@
+package tideline.sync.topology;
+
+import java.util.List;
+import tideline.sync.link.Session;
+
+/** Chooses which links carry writes, so that each write reaches each replica about once. */
+public interface StreamTree {
+    /** Tells each session whether this end wants its streams. */
+    void choose(List<Session> sessions);
+
+    /** Called twice a second. */
+    default void tick(List<Session> sessions) {}
+
+    /** Equal on two depots if their chains of parents meet. */
+    default int root() {
+        return 0;
+    }
+}
