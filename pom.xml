@@ -129,6 +129,8 @@
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-classfile,-serial,-path</arg>
                 <arg>-Werror</arg>
+                <!-- So that a test can see which packages describe themselves. -->
+                <arg>-Xpkginfo:always</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

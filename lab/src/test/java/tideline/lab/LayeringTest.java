@@ -1,12 +1,20 @@
 package tideline.lab;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -20,56 +28,56 @@ import tideline.sync.host.Loop;
 class LayeringTest {
     private static final String[] SIMULATED = {"tideline.clock..", "tideline.log..", "tideline.sync.."};
 
+    /** Maven keeps the modules in order, but sees nothing inside one. */
     @ArchTest
-    static final ArchRule importsGoOnlyDownward = layeredArchitecture()
-            .consideringOnlyDependenciesInLayers()
-            .layer("budget")
-            .definedBy("tideline.budget..")
-            .layer("clock")
-            .definedBy("tideline.clock..")
-            .layer("record")
-            .definedBy("tideline.record..")
-            .layer("log")
-            .definedBy("tideline.log..")
-            .layer("store")
-            .definedBy("tideline.store..")
-            .layer("query")
-            .definedBy("tideline.query..")
-            .layer("sync")
-            .definedBy("tideline.sync..")
-            .layer("server")
-            .definedBy("tideline.server..")
-            .layer("client")
-            .definedBy("tideline.client..")
-            .layer("cli")
-            .definedBy("tideline.cli..")
-            .layer("lab")
-            .definedBy("tideline.lab..")
-            .whereLayer("budget")
-            .mayNotAccessAnyLayer()
-            .whereLayer("clock")
-            .mayNotAccessAnyLayer()
-            .whereLayer("client")
-            .mayNotAccessAnyLayer()
-            .whereLayer("record")
-            .mayOnlyAccessLayers("budget", "clock")
-            .whereLayer("log")
-            .mayOnlyAccessLayers("budget", "clock", "record")
-            .whereLayer("store")
-            .mayOnlyAccessLayers("budget", "clock", "record")
-            .whereLayer("query")
-            .mayOnlyAccessLayers("budget", "clock", "record", "log", "store")
-            .whereLayer("sync")
-            .mayOnlyAccessLayers("budget", "clock", "record", "log", "store")
-            .whereLayer("cli")
-            .mayOnlyBeAccessedByLayers("lab")
-            .whereLayer("lab")
-            .mayNotBeAccessedByAnyLayer();
+    static final ArchRule noPackagesFormACycle =
+            slices().matching("tideline.(**)").should().beFreeOfCycles();
+
+    @ArchTest
+    static final ArchRule noClassesOfTheProtocolFormACycle = slices().assignedFrom(new SliceAssignment() {
+                @Override
+                public SliceIdentifier getIdentifierOf(JavaClass type) {
+                    return type.getName().startsWith("tideline.sync.")
+                            ? SliceIdentifier.of(fileOf(type))
+                            : SliceIdentifier.ignore();
+                }
+
+                @Override
+                public String getDescription() {
+                    return "the files of sync";
+                }
+            })
+            .should()
+            .beFreeOfCycles();
+
+    @ArchTest
+    static void everyPackageSaysWhatItIsFor(JavaClasses classes) {
+        List<String> silent = classes.stream()
+                .map(type -> type.getPackageName())
+                .distinct()
+                .filter(name -> !classes.contain(name + ".package-info"))
+                .sorted()
+                .toList();
+        assertEquals(List.of(), silent);
+    }
+
+    /** The Java client depends on nothing else, so it has its own {@code Tag}, {@code Edit} and {@code Query}. */
+    @ArchTest
+    static void noTwoClassesShareAName(JavaClasses classes) {
+        Set<String> seen = new HashSet<>();
+        List<String> repeated = classes.stream()
+                .filter(type -> type.isTopLevelClass() && !type.getPackageName().equals("tideline.client"))
+                .map(JavaClass::getSimpleName)
+                .filter(name -> !name.equals("package-info") && !seen.add(name))
+                .sorted()
+                .toList();
+        assertEquals(List.of(), repeated);
+    }
 
     @ArchTest
     static final ArchRule onlyTheBudgetDividesTheHeap = noClasses()
             .that()
-            .resideOutsideOfPackages("tideline.budget..", "tideline.lab..")
+            .resideOutsideOfPackages("tideline.base.budget..", "tideline.simulator..", "tideline.lab..")
             .should()
             .callMethod(Runtime.class, "maxMemory");
 
@@ -126,4 +134,8 @@ class LayeringTest {
             .callMethod(Loop.class, "offload", Lane.class, Supplier.class, Consumer.class)
             .orShould()
             .callMethod(Loop.class, "offload", Lane.class, Runnable.class);
+
+    private static String fileOf(JavaClass type) {
+        return type.getName().replaceFirst("\\$.*", "");
+    }
 }

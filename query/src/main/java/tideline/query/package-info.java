@@ -1,2 +1,2 @@
-/** Queries over one collection: selectors, sorting and paging. {@link tideline.query.Search} is the place to start. */
+/** Queries over one collection: selectors, sorting and paging. {@link tideline.query.QueryExecutor} is the place to start. */
 package tideline.query;

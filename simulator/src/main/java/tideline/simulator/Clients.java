@@ -31,7 +31,7 @@ final class Clients {
     private final Ledger ledger;
     private final RandomGenerator random;
     private final Set<Field> refused = new HashSet<>();
-    private final List<ReplicaProcess> awaited = new ArrayList<>();
+    private final List<SimulatedProcess> awaited = new ArrayList<>();
     private List<String> fieldNames = List.of("a", "b", "c");
     private boolean usesIndexes;
     private int editsToADelete = 10;
@@ -79,7 +79,7 @@ final class Clients {
     }
 
     void write(Machine machine, List<Edit> edits) {
-        ReplicaProcess process = machine.process();
+        SimulatedProcess process = machine.process();
         long sentAtMillis = fleet.nowMillis();
         awaited.add(process);
         process.loop()
@@ -105,7 +105,7 @@ final class Clients {
     }
 
     boolean allAnswered() {
-        return awaited.stream().allMatch(ReplicaProcess::hasEnded);
+        return awaited.stream().allMatch(SimulatedProcess::hasEnded);
     }
 
     void requireNoneRefused(WriteSet held) {
@@ -142,7 +142,7 @@ final class Clients {
                         last, () -> ledger.requireWithin(written, ledger.onSecondDisk(), "no peer has these writes"));
         Machine reader = fleet.anyMachine();
         if (reader.isUp()) {
-            ReplicaProcess process = reader.process();
+            SimulatedProcess process = reader.process();
             Runnable read = () -> ledger.requireWithin(written, reader.shown(), "wait_for ended early");
             process.loop().schedule(0, () -> process.replica().whenReadable(last, read));
         }
@@ -161,7 +161,7 @@ final class Clients {
     private Edit anyEdit(Machine machine) {
         if (usesIndexes && (definitions < FIRST_DEFINITIONS || random.nextInt(EDITS_TO_A_DEFINITION) == 0)) {
             definitions++;
-            return new RandomQueries(random).anyDefinition();
+            return new RandomIndexQueries(random).anyDefinition();
         }
         if (editsToANewRecord < Integer.MAX_VALUE && random.nextInt(editsToANewRecord) == 0) {
             Key old = new Key(
@@ -174,14 +174,14 @@ final class Clients {
         Op op = random.nextInt(editsToADelete) == 0 ? Op.DELETE : random.nextInt(4) == 0 ? Op.PUT : Op.PATCH;
         Merge merge = random.nextInt(4) == 0 ? Merge.LATEST : Merge.KEEP;
         List<Field> fields = Stream.concat(
-                        fieldNames.stream(), usesIndexes ? RandomQueries.CODE_FIELDS.stream() : Stream.empty())
+                        fieldNames.stream(), usesIndexes ? RandomIndexQueries.CODE_FIELDS.stream() : Stream.empty())
                 .filter(_ -> op != Op.DELETE && random.nextBoolean())
                 .map(name -> op == Op.PATCH && random.nextInt(8) == 0
                         ? Field.tombstone(name)
                         : Field.of(
                                 name,
-                                RandomQueries.CODE_FIELDS.contains(name)
-                                        ? new RandomQueries(random).anyCode()
+                                RandomIndexQueries.CODE_FIELDS.contains(name)
+                                        ? new RandomIndexQueries(random).anyCode()
                                         : value()))
                 .toList();
         Merged shown = machine.process().store().shown().get(key);

@@ -31,7 +31,7 @@ final class Machine implements VirtualLoop.Hardware, Processors {
     private final int[] slowestMillis = new int[Lane.values().length];
     private ReplicaSettings settings;
     private DiskImage image = DiskImage.blank();
-    private @Nullable ReplicaProcess process;
+    private @Nullable SimulatedProcess process;
     private long wallSkewMillis;
     private int applyMillis;
     private long usedMillis;
@@ -50,7 +50,7 @@ final class Machine implements VirtualLoop.Hardware, Processors {
     /** Does nothing if the replica is running. */
     void start() {
         if (process == null) {
-            ReplicaProcess starting = new ReplicaProcess(fleet, this, image);
+            SimulatedProcess starting = new SimulatedProcess(fleet, this, image);
             process = starting;
             execute(() -> {
                 try {
@@ -191,7 +191,7 @@ final class Machine implements VirtualLoop.Hardware, Processors {
     @Override
     public void execute(Runnable step) {
         try {
-            ReplicaProcess running = process();
+            SimulatedProcess running = process();
             running.auditState();
             step.run();
             if (!running.hasEnded()) {
@@ -216,7 +216,7 @@ final class Machine implements VirtualLoop.Hardware, Processors {
         return process != null;
     }
 
-    ReplicaProcess process() {
+    SimulatedProcess process() {
         return Objects.requireNonNull(process, "the replica is not running");
     }
 

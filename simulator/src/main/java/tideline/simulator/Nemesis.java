@@ -185,12 +185,13 @@ final class Nemesis {
     }
 
     private Runnable slowRoute(Machine one, Machine another) {
-        fleet.network().setRoute(one, another, new Route(random.nextInt(1500), 1 + random.nextInt(3), 256));
+        fleet.network().setRoute(one, another, new NetworkRoute(random.nextInt(1500), 1 + random.nextInt(3), 256));
         return () -> fleet.network().resetRoute(one, another);
     }
 
     private Runnable lossyRoute(Machine one, Machine another) {
-        Route lossy = new Route(random.nextInt(100), 2 + random.nextInt(50), 1024, pick(List.of(1, 3, 10, 30)));
+        NetworkRoute lossy =
+                new NetworkRoute(random.nextInt(100), 2 + random.nextInt(50), 1024, pick(List.of(1, 3, 10, 30)));
         fleet.network().setRoute(one, another, lossy);
         return () -> fleet.network().resetRoute(one, another);
     }
@@ -204,7 +205,7 @@ final class Nemesis {
     private Runnable flappingRoute(Machine one, Machine another) {
         Duration up = Duration.ofMillis(500 + random.nextInt(3_000));
         Duration down = Duration.ofMillis(random.nextInt(3_000));
-        fleet.network().setRoute(one, another, Route.slow(1 + random.nextInt(3)));
+        fleet.network().setRoute(one, another, NetworkRoute.slow(1 + random.nextInt(3)));
         Runnable steady = fleet.network().flap(one, another, up, down);
         return () -> {
             steady.run();

@@ -61,7 +61,7 @@ final class QueryAudit {
     boolean check(Contents expected) {
         boolean usedIndex = false;
         for (int i = 0; i < 3; i++) {
-            usedIndex |= checkQuery(new RandomQueries(random).anyQuery(), expected);
+            usedIndex |= checkQuery(new RandomIndexQueries(random).anyQuery(), expected);
         }
         if (random.nextInt(4) == 0) {
             checkConflicts(expected);

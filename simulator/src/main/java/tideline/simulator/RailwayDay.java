@@ -65,7 +65,7 @@ final class RailwayDay {
     }
 
     private void build(int replicas) {
-        fleet.network().setUsualRoute(new Route(25, 6_250, 256 << 10));
+        fleet.network().setUsualRoute(new NetworkRoute(25, 6_250, 256 << 10));
         fleet.clients().use(200, 8);
         fleet.limitLogs(LogLimits.of(RETENTION.dividedBy(speedUp).toMillis(), 1L << 36));
         List<String> depots = IntStream.range(0, Math.max(2, replicas / REPLICAS_TO_A_DEPOT))

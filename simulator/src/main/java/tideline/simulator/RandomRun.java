@@ -93,7 +93,7 @@ final class RandomRun {
     }
 
     private void buildFleet() {
-        fleet.network().setUsualRoute(new Route(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
+        fleet.network().setUsualRoute(new NetworkRoute(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
         int readBytes = oneOf(100, 1 << 20);
         fleet.tune(new SyncTuning(
                 oneOf(2, 20, 1000),

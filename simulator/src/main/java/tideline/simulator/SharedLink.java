@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One link that some machines stand behind, such as a depot's or a yard's. Every connection between one of them and a
- * machine outside crosses it, on top of its own {@link Route}. Each direction has the whole rate.
+ * machine outside crosses it, on top of its own {@link NetworkRoute}. Each direction has the whole rate.
  */
 final class SharedLink {
     /**

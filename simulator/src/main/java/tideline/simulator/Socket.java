@@ -190,7 +190,7 @@ final class Socket implements Connection {
     }
 
     private void carryPieceOf(Packet.Frame frame) {
-        Route route = network.route(machine, remote);
+        NetworkRoute route = network.route(machine, remote);
         List<SharedLink.Way> ways = network.sharedWays(machine, remote);
         double share = route.bytesPerMilli();
         for (SharedLink.Way way : ways) {

@@ -135,7 +135,7 @@ final class StoreRun {
     }
 
     private void tuneFleet() {
-        fleet.network().setUsualRoute(new Route(oneOf(1, 25), oneOf(20, 20, 10_000), oneOf(256, 4_096)));
+        fleet.network().setUsualRoute(new NetworkRoute(oneOf(1, 25), oneOf(20, 20, 10_000), oneOf(256, 4_096)));
         int readBytes = oneOf(500, 1 << 20);
         fleet.tune(new SyncTuning(
                 oneOf(5, 1_000),

@@ -29,7 +29,7 @@ final class Tap {
     private final boolean isOnTrain;
     private final boolean isToTrain;
     private final String name;
-    private final ReplicaProcess process;
+    private final SimulatedProcess process;
     private final String peerName;
     private final Hearsay hearsay;
 
@@ -41,7 +41,7 @@ final class Tap {
     /** What both held at the verdict, and all that the stream has carried since. Later writes may cross on the way. */
     private WriteSet shared = WriteSet.EMPTY;
 
-    Tap(Fleet fleet, ReplicaProcess process, Machine machine, Machine peer) {
+    Tap(Fleet fleet, SimulatedProcess process, Machine machine, Machine peer) {
         this.ledger = fleet.ledger();
         this.tally = fleet.tally();
         this.isOnTrain = machine.settings().role() == Role.TRAIN;

@@ -25,11 +25,11 @@ final class VirtualNetwork {
     private final CutFrames cutFrames = new CutFrames();
     private final Timeline timeline;
     private final RandomGenerator random;
-    private final Map<Long, Route> routes = new HashMap<>();
+    private final Map<Long, NetworkRoute> routes = new HashMap<>();
     private final Map<Long, Integer> blocks = new HashMap<>();
     private final Map<Integer, Integer> isolations = new HashMap<>();
     private final TreeMap<Long, List<Runnable>> waiting = new TreeMap<>();
-    private Route usual = Route.FAST;
+    private NetworkRoute usual = NetworkRoute.FAST;
     private int machines;
 
     VirtualNetwork(Timeline timeline, RandomGenerator random) {
@@ -62,16 +62,16 @@ final class VirtualNetwork {
         eavesdroppers.forEach(eavesdropper -> eavesdropper.hear(from, to, message));
     }
 
-    Route route(Machine from, Machine to) {
+    NetworkRoute route(Machine from, Machine to) {
         return routes.isEmpty() ? usual : routes.getOrDefault(path(from, to), usual);
     }
 
-    void setUsualRoute(Route route) {
+    void setUsualRoute(NetworkRoute route) {
         usual = route;
     }
 
     /** Both ways, until {@link #heal}. */
-    void setRoute(Machine one, Machine another, Route route) {
+    void setRoute(Machine one, Machine another, NetworkRoute route) {
         routes.put(path(one, another), route);
         routes.put(path(another, one), route);
     }

@@ -31,7 +31,7 @@ import tideline.sync.wire.Message;
 class CompactionTest extends Script {
     private static final int GAP_WRITES = 300;
     private static final int RECORDS = 20;
-    private static final Route RADIO = Route.slow(2);
+    private static final NetworkRoute RADIO = NetworkRoute.slow(2);
 
     private final List<Message> heardByTrain = new ArrayList<>();
     private Machine depot;
@@ -95,7 +95,7 @@ class CompactionTest extends Script {
         depot.slowDown(Lane.BULK, 4_000);
         train.slowDown(Lane.BULK, 4_000);
         long startedMillis = fleet.nowMillis();
-        returnOver(Route.FAST);
+        returnOver(NetworkRoute.FAST);
         assertEveryWriteArrives();
         assertTrue(fleet.nowMillis() - startedMillis > 60_000);
     }
@@ -107,7 +107,7 @@ class CompactionTest extends Script {
         missRewrites();
         train.weakenCore(400);
 
-        returnOver(Route.FAST);
+        returnOver(NetworkRoute.FAST);
 
         runUntilCaughtUp(train);
         assertEquals(1, received().compacted());
@@ -317,7 +317,7 @@ class CompactionTest extends Script {
         }
     }
 
-    private void returnOver(Route route) {
+    private void returnOver(NetworkRoute route) {
         fleet.network().heal();
         fleet.network().setRoute(depot, train, route);
         fleet.network().eavesdrop((_, to, message) -> {

@@ -26,7 +26,7 @@ import tideline.sync.model.SyncTuning;
  */
 class DepotLinkTest extends Script {
     private static final int TRAINS = 20;
-    private static final Route SLOW = new Route(10, 3, 1_200);
+    private static final NetworkRoute SLOW = new NetworkRoute(10, 3, 1_200);
 
     private static final Duration SECOND_DEPOTS_RETENTION = Duration.ofMinutes(2);
 
@@ -277,7 +277,7 @@ class DepotLinkTest extends Script {
         List<Machine> returning = trains.subList(0, 1);
         storm.leave(returning);
         storm.miss(20);
-        trains.subList(1, 6).forEach(train -> fleet.network().setRoute(depot, train, new Route(10, 1, 1_200)));
+        trains.subList(1, 6).forEach(train -> fleet.network().setRoute(depot, train, new NetworkRoute(10, 1, 1_200)));
         storm.miss(8);
         fleet.network().setRoute(depot, returning.getFirst(), SLOW);
 
@@ -296,7 +296,7 @@ class DepotLinkTest extends Script {
         for (int minute = 0; minute < 20; minute++) {
             storm.miss(1);
         }
-        fleet.network().setRoute(fleet.at("depot-1"), train, new Route(10, 12, 1_200));
+        fleet.network().setRoute(fleet.at("depot-1"), train, new NetworkRoute(10, 12, 1_200));
 
         storm.miss(11);
         runUntilCaughtUp(train);

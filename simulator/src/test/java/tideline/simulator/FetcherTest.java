@@ -83,7 +83,7 @@ class FetcherTest extends Yard {
     void aFetcherWithASlowLinkOfItsOwnIsReplaced() {
         List<Machine> trains = leaveAndReturn(3);
         fleet.runFor(ofSeconds(2));
-        fleet.network().setRoute(depot, fetchersAmong(trains).getFirst(), Route.slow(1));
+        fleet.network().setRoute(depot, fetchersAmong(trains).getFirst(), NetworkRoute.slow(1));
         for (int batch = 0; batch < 6; batch++) {
             save(depot, BACKLOG);
         }
@@ -115,7 +115,8 @@ class FetcherTest extends Yard {
                     Field.of("v", '"' + HexFormat.of().formatHex(noise) + '"'));
             fleet.runFor(ofMillis(50));
         }
-        fleet.machinesThatAre(Role.TRAIN).forEach(train -> fleet.network().setRoute(depot, train, Route.slow(2)));
+        fleet.machinesThatAre(Role.TRAIN)
+                .forEach(train -> fleet.network().setRoute(depot, train, NetworkRoute.slow(2)));
         back.run();
         runUntilAllCaughtUp(fleet.machines());
 
@@ -160,7 +161,7 @@ class FetcherTest extends Yard {
         Runnable back = fleet.network().isolate(trains.getFirst());
         save(depot, BACKLOG);
         fleet.runFor(ofSeconds(20));
-        fleet.network().setRoute(depot, trains.getFirst(), Route.slow(1));
+        fleet.network().setRoute(depot, trains.getFirst(), NetworkRoute.slow(1));
         back.run();
         runUntilCaughtUp(trains.getFirst());
 
@@ -244,7 +245,7 @@ class FetcherTest extends Yard {
         saveBacklog(3_000, depots.getLast());
         Runnable meet = fleet.network().separate(trains.getFirst(), trains.getLast());
         fleet.runFor(ofSeconds(15));
-        fleet.network().setRoute(depots.getFirst(), depots.getLast(), Route.slow(1));
+        fleet.network().setRoute(depots.getFirst(), depots.getLast(), NetworkRoute.slow(1));
         depots.getFirst().start();
         keepWriting(trains.getLast(), depots.getLast());
         fleet.runFor(ofSeconds(10));
@@ -267,7 +268,7 @@ class FetcherTest extends Yard {
         List<Machine> trains = addYard(2, "depot-1");
         Runnable back = fleet.cutOffFromDepots(trains);
         saveBacklog(4_000, trains.getFirst(), trains.getLast());
-        fleet.network().setRoute(depot, trains.getFirst(), Route.slow(1));
+        fleet.network().setRoute(depot, trains.getFirst(), NetworkRoute.slow(1));
         Runnable later = fleet.network().separate(depot, trains.getLast());
         back.run();
         fleet.runFor(ofSeconds(5));
@@ -282,8 +283,8 @@ class FetcherTest extends Yard {
         List<Machine> trains = addYard(2, "depot-1");
         Runnable back = fleet.network().isolate(trains.getLast());
         saveBacklog(4_000, depot);
-        fleet.network().setRoute(trains.getFirst(), trains.getLast(), Route.slow(1));
-        fleet.network().setRoute(depot, trains.getLast(), Route.slow(50));
+        fleet.network().setRoute(trains.getFirst(), trains.getLast(), NetworkRoute.slow(1));
+        fleet.network().setRoute(depot, trains.getLast(), NetworkRoute.slow(50));
         back.run();
         requireCaughtUpWithinAMinute(trains.getLast());
     }

@@ -22,7 +22,7 @@ import tideline.sync.wire.Message;
 
 /** A link that is up for three seconds in six, and carries less in that time than one message holds. */
 class FlappingLinkTest extends Script {
-    private static final Route RADIO = Route.slow(4);
+    private static final NetworkRoute RADIO = NetworkRoute.slow(4);
     private static final int LARGE_VALUE_BYTES = 15_000;
 
     private Machine depot;

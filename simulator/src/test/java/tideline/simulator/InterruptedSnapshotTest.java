@@ -163,7 +163,7 @@ class InterruptedSnapshotTest extends Script {
             save(depots.getFirst(), Op.PUT, Merge.KEEP, "r%03d".formatted(record), Field.of("v", "0"));
         }
         fleet.runFor(BEYOND_RETENTION);
-        depots.forEach(depot -> fleet.network().setRoute(depot, train, Route.slow(2)));
+        depots.forEach(depot -> fleet.network().setRoute(depot, train, NetworkRoute.slow(2)));
         fleet.network().eavesdrop((_, to, message) -> recordsReceived += to == train ? recordsIn(message) : 0);
         exit.run();
     }

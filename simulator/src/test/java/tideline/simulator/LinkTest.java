@@ -41,7 +41,7 @@ class LinkTest extends Script {
     @RepeatedTest(SEEDS)
     void aChainCutAtArbitraryBytesConverges() {
         Machine relay = fleet.addDepot("depot-1");
-        fleet.network().setUsualRoute(Route.slow(2));
+        fleet.network().setUsualRoute(NetworkRoute.slow(2));
         fleet.clients().use(10, 1000);
         writeEvery(ofSeconds(1));
         keepWriting(fleet.addTrain("train-1", "depot-1"), fleet.addTrain("train-2", "depot-1"));
@@ -90,7 +90,7 @@ class LinkTest extends Script {
         fleet.converge();
         keepWriting(depots.get(1));
         keepInTunnel(ofSeconds(15), train);
-        fleet.network().setUsualRoute(Route.slow(5));
+        fleet.network().setUsualRoute(NetworkRoute.slow(5));
         runUntilMidDelta(train);
 
         Machine source = train.sockets().getFirst().remote();

@@ -91,7 +91,7 @@ class LiveStreamTest extends Script {
     void singleWritesGoSeveralToAMessageWhileTheLinkIsFull() {
         fleet.tune(new SyncTuning(2, 100, 1 << 16, 0, 8, 2, 45_000, 0));
         fleet.clients().use(60, 4);
-        fleet.network().setUsualRoute(new Route(100, 1, 64));
+        fleet.network().setUsualRoute(new NetworkRoute(100, 1, 64));
         Machine depot = fleet.addDepot("depot-1");
         Machine train = addTrains(1)[0];
         Runnable exit = fleet.network().isolate(train);

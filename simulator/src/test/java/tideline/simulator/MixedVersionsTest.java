@@ -87,7 +87,7 @@ class MixedVersionsTest extends Script {
         save(depot, 1);
         keepWriting(train);
         fleet.runFor(Duration.ofSeconds(20));
-        fleet.network().setUsualRoute(Route.slow(5));
+        fleet.network().setUsualRoute(NetworkRoute.slow(5));
         leaveTunnel.run();
 
         fleet.runUntil(() -> reasons.containsKey(train));

@@ -131,7 +131,7 @@ class NeighboursTest extends Yard {
         Machine fetcher = fetchersAmong(trains).getFirst();
         Machine stranded = trains.get(1 - trains.indexOf(fetcher));
         fleet.cutOffFromDepots(List.of(stranded));
-        fleet.network().setRoute(fetcher, stranded, Route.slow(1));
+        fleet.network().setRoute(fetcher, stranded, NetworkRoute.slow(1));
         for (int batch = 0; batch < 60; batch++) {
             save(stranded, 5);
         }

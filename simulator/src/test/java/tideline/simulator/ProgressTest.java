@@ -20,7 +20,7 @@ class ProgressTest {
             fleet.clients().write(depot, 50);
             fleet.runFor(Duration.ofMillis(100));
         }
-        fleet.network().setRoute(depot, train, Route.slow(5));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(5));
         emerge.run();
 
         for (int written = 1; train.status().received().writes() < 10_000; written++) {

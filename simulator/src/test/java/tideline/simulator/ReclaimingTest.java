@@ -80,7 +80,7 @@ class ReclaimingTest extends Script {
 
         fleet.catchUp(CatchUpMode.EXACT);
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
-        fleet.network().setRoute(depot, train, Route.slow(1));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         runUntilReceived(train, 10, Message.Chunk.class::isInstance);
         Runnable back = fleet.network().separate(train, depot);
         fleet.runUntil(() -> read(train, "deleted") != null);
@@ -218,7 +218,7 @@ class ReclaimingTest extends Script {
             save(depot, Op.PUT, KEEP, "r" + record, Field.of("v", "1"));
         }
         fleet.runFor(BEYOND_RETENTION);
-        fleet.network().setRoute(depot, train, Route.slow(2));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(2));
         exit.run();
         runUntilReceived(train, 10, Message.Chunk.class::isInstance);
     }

@@ -119,7 +119,7 @@ class ScrubTest extends Script {
 
         keepWriting(depot);
         keepInTunnel(ofSeconds(20), train);
-        fleet.network().setRoute(depot, train, Route.slow(1));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         fleet.runUntil(() -> train.state() == ReplicaState.CATCHING_UP);
         fleet.runFor(ofSeconds(1));
         long atStart = scrubOf(train).bytes();

@@ -25,7 +25,7 @@ class SharedLinkTest extends Script {
                 fleet.addTrain("fast-1", "depot-1"),
                 fleet.addTrain("fast-2", "depot-1"));
         fleet.converge();
-        fleet.network().setRoute(depot, yard.getFirst(), Route.slow(2));
+        fleet.network().setRoute(depot, yard.getFirst(), NetworkRoute.slow(2));
         SharedLink link = fleet.network().share(yard, 22, 200);
         for (Machine train : yard) {
             byte[] noise = new byte[200_000];

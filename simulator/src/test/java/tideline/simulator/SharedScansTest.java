@@ -82,7 +82,7 @@ class SharedScansTest extends Script {
         putRecords();
         fleet.runFor(BEYOND_RETENTION);
         depot.process().store().flush();
-        fleet.network().setRoute(depot, train, Route.slow(2));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(2));
         exit.run();
 
         for (int cut = 0; cut < 3; cut++) {

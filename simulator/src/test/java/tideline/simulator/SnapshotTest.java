@@ -29,7 +29,7 @@ class SnapshotTest extends Script {
     @RepeatedTest(SEEDS)
     void aSnapshotAbortedAgainAndAgainUnderWritesLeavesNoHole() {
         returnTooLate();
-        fleet.network().setRoute(depot, train, Route.slow(20));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(20));
 
         for (int abort = 0; abort < 6; abort++) {
             runUntilReceived(train, 1 + fleet.random().nextInt(8), Message.Chunk.class::isInstance);
@@ -147,7 +147,7 @@ class SnapshotTest extends Script {
         fleet.clients().use(200, 1000);
         returnTooLate();
         writeEvery(ofSeconds(4));
-        fleet.network().setRoute(depot, train, Route.slow(1));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         long startedMillis = fleet.nowMillis();
 
         for (int cut = 0; cut < 10; cut++) {

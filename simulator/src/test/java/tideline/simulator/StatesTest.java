@@ -61,7 +61,7 @@ class StatesTest extends Script {
         Machine depot = fleet.addDepot("depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
-        fleet.network().setRoute(depot, train, Route.slow(1));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         byte[] noise = new byte[20_000];
         fleet.random().nextBytes(noise);
 
@@ -87,7 +87,7 @@ class StatesTest extends Script {
         keepWriting();
 
         wipe(train);
-        fleet.network().setRoute(depot, train, Route.slow(1));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         fleet.runUntil(() -> !train.shown().isEmpty());
         train.cutPower();
         train.start();
@@ -107,7 +107,7 @@ class StatesTest extends Script {
 
         train.restore(backup);
         train.start();
-        fleet.network().setRoute(depot, train, Route.slow(1));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         fleet.runUntil(() -> train.state() != OFFLINE);
 
         staysUntilCaughtUp(train, RESTORING);
@@ -177,7 +177,7 @@ class StatesTest extends Script {
         keepWriting(from);
         keepInTunnel(ofSeconds(25), from);
         keepWriting();
-        fleet.network().setRoute(from, to, Route.slow(1));
+        fleet.network().setRoute(from, to, NetworkRoute.slow(1));
     }
 
     private void staysUntilCaughtUp(Machine machine, ReplicaState expected) {

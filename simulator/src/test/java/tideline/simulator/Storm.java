@@ -26,7 +26,7 @@ import tideline.sync.model.SyncTuning;
 final class Storm {
     static final SyncTuning TUNING = new SyncTuning(2, 4_000, 4_000, 0, 8, 4, 45_000, 0);
     static final int DEPOT_RATE = 250;
-    static final Route TRAIN_LINK = new Route(10, 75, 2_500);
+    static final NetworkRoute TRAIN_LINK = new NetworkRoute(10, 75, 2_500);
 
     private static final int WRITE_BYTES = 1_400;
     private static final int WRITE_MILLIS = 2_000;

@@ -176,7 +176,7 @@ class TruncationRaceTest extends Script {
         fleet.runFor(ofHours(5));
         train.start();
         exit.run();
-        fleet.network().setRoute(depot, train, Route.slow(1));
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
         runUntilCaughtUp(train);
 
         finishByDelta();
@@ -197,7 +197,7 @@ class TruncationRaceTest extends Script {
         keepInTunnel(RETENTION.minusSeconds(4), trains);
         keepWriting();
         for (Machine each : trains) {
-            fleet.network().setRoute(depot, each, Route.slow(1));
+            fleet.network().setRoute(depot, each, NetworkRoute.slow(1));
         }
     }
 

@@ -25,7 +25,7 @@ final class Agreement {
      * Every replica must hold the same writes, show the same pages of records, and hold the sample as it was written.
      * The first few also compare digests of everything, unless the site does without.
      */
-    static void check(Site site, Report report) throws IOException, InterruptedException {
+    static void check(Site site, BenchReport report) throws IOException, InterruptedException {
         List<Api> apis = site.replicas().stream().map(ReplicaProcess::api).toList();
         Progress.say("checking the data of %d replicas", apis.size());
         awaitSameWrites(apis);

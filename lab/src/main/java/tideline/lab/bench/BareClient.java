@@ -18,7 +18,7 @@ import tideline.lab.fleet.Api.Answer;
  * One connection that makes one small request at a time. The JDK's client passes all of its connections through one
  * thread, and spends more on a request than a replica does, so flat out it would measure itself.
  */
-final class BareClient implements Clients.Sender, AutoCloseable {
+final class BareClient implements BenchClients.Sender, AutoCloseable {
     private static final int PATIENCE_MILLIS = 120_000;
 
     private final Socket socket;

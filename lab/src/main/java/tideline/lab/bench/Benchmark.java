@@ -19,7 +19,7 @@ abstract class Benchmark implements Callable<Integer> {
     private CommandSpec command;
 
     /** Throws {@link WrongResult} if the replicas' data or their account of it is wrong. */
-    abstract void measure(Site site, Report report) throws Exception;
+    abstract void measure(Site site, BenchReport report) throws Exception;
 
     /** Runs before the site is made. */
     void adjust(SiteOptions options) throws IOException, InterruptedException {}
@@ -27,7 +27,7 @@ abstract class Benchmark implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         adjust(options);
-        Report report = new Report();
+        BenchReport report = new BenchReport();
         report.put("bench", command.name()).put("seed", options.seed).put("assets", options.assets);
         report.put("shape", Ndjson.word(options.shape));
         Progress.say("seed %d", options.seed);

@@ -7,8 +7,8 @@ import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.clock.Lineage;
-import tideline.lab.workload.History;
 import tideline.lab.workload.Workload;
+import tideline.lab.workload.WriteHistory;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -28,9 +28,9 @@ final class BlocksBench extends Benchmark {
     private int blockWrites = Block.MAX_WRITES;
 
     @Override
-    void measure(Site site, Report report) {
+    void measure(Site site, BenchReport report) {
         Lineage lineage = new Lineage();
-        History history = new History(site.workload(), Workload.WRITERS, lineage, System.currentTimeMillis());
+        WriteHistory history = new WriteHistory(site.workload(), Workload.WRITERS, lineage, System.currentTimeMillis());
         for (int second = 0; second < WARM_UP_SECONDS; second++) {
             history.next(Workload.WRITES_PER_SECOND);
         }
@@ -58,7 +58,7 @@ final class BlocksBench extends Benchmark {
         return blocks.stream().mapToLong(block -> block.bytes().length).sum() / (double) count;
     }
 
-    private void time(String name, Runnable pass, Report report) {
+    private void time(String name, Runnable pass, BenchReport report) {
         Progress.say("timing %s", name);
         nanosEach(pass); // for the compiler's sake
         report.put(name + "_cpu_nanos_per_write", nanosEach(pass));

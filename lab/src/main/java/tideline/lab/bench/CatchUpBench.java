@@ -46,7 +46,7 @@ final class CatchUpBench extends Benchmark {
     private final LinkOptions link = new LinkOptions();
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trains);
         ReplicaProcess depot = prepare(site);
         Homecoming homecoming = new Homecoming(site, depot, trains, link.shape());
@@ -74,7 +74,7 @@ final class CatchUpBench extends Benchmark {
     }
 
     /** A train that is current may have put off some compaction, and that is part of the price. */
-    private static void reportAftermath(Site site, Train train, Report report)
+    private static void reportAftermath(Site site, Train train, BenchReport report)
             throws IOException, InterruptedException {
         Meter meter = new Meter(train.replica());
         Thread.sleep(UNTIL_NEXT_FLUSH);

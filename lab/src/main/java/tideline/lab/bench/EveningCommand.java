@@ -84,7 +84,8 @@ final class EveningCommand implements Callable<Integer> {
             return 0;
         }
         Files.delete(preparedFile(timetable));
-        Report report = new Report().put("name", timetable.nameOf(index)).put("hosts", hosts.size());
+        BenchReport report =
+                new BenchReport().put("name", timetable.nameOf(index)).put("hosts", hosts.size());
         report.put("duty", Ndjson.word(timetable.dutyOf(index))).put("seed", plan.seed());
         List<LinkProxy> links = timetable.dutyOf(index) == Timetable.Duty.DEPOT ? List.of() : linksToDepots();
         long startMillis = startEpochSeconds * 1000;

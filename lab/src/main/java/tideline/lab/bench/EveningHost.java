@@ -42,7 +42,7 @@ final class EveningHost {
     }
 
     /** @param links a train's, which are cut */
-    void play(List<LinkProxy> links, Report report) throws IOException, InterruptedException {
+    void play(List<LinkProxy> links, BenchReport report) throws IOException, InterruptedException {
         WrongResult.unless(seconds() < 0, "the replica was ready %.0f s after the start", seconds());
         switch (timetable.dutyOf(host)) {
             case DEPOT -> serve(report);
@@ -55,7 +55,7 @@ final class EveningHost {
         }
     }
 
-    private void serve(Report report) throws IOException, InterruptedException {
+    private void serve(BenchReport report) throws IOException, InterruptedException {
         sleepUntil(Timetable.QUIET_SECONDS / 2.0);
         Meter quiet = new Meter(replica);
         sleepUntil(Timetable.QUIET_SECONDS);
@@ -78,9 +78,9 @@ final class EveningHost {
         }
     }
 
-    private void stay(Train train, Report report) throws IOException, InterruptedException {
+    private void stay(Train train, BenchReport report) throws IOException, InterruptedException {
         train.links().forEach(LinkProxy::heal);
-        Clients clients = clients(Workload.WRITERS / Timetable.CONNECTED_TRAINS);
+        BenchClients clients = clients(Workload.WRITERS / Timetable.CONNECTED_TRAINS);
         sleepUntil(0);
         try (Paced writes = clients.writeAt(plan.writesPerSecond() / Timetable.CONNECTED_TRAINS);
                 Paced _ = TimeSignal.send(api, train.number())) {
@@ -93,13 +93,13 @@ final class EveningHost {
         announceFinished();
     }
 
-    private void comeBack(Train train, Report report) throws IOException, InterruptedException {
-        Clients clients = clients(1);
+    private void comeBack(Train train, BenchReport report) throws IOException, InterruptedException {
+        BenchClients clients = clients(1);
         int gapMinutes = timetable.gapMinutes(host);
         long backlog = Math.round(plan.writesIn(gapMinutes) * Workload.shareOf(train.number(), Workload.WRITERS));
         clients.sendBacklog(backlog);
         sleepUntil(timetable.returnSeconds(host) - CREW_WARM_UP_SECONDS);
-        try (Crew crew = new Crew(plan.workload(), plan.writesPerSecond(), clients)) {
+        try (CrewCalls crew = new CrewCalls(plan.workload(), plan.writesPerSecond(), clients)) {
             sleepUntil(timetable.returnSeconds(host));
             crew.startTiming();
             report.put("gap_minutes", gapMinutes).put("own_backlog", backlog).put("returned_at_seconds", seconds());
@@ -119,7 +119,8 @@ final class EveningHost {
         watchLag(0, timetable.endSeconds(), report);
     }
 
-    private void watchLag(int sender, double untilSeconds, Report report) throws IOException, InterruptedException {
+    private void watchLag(int sender, double untilSeconds, BenchReport report)
+            throws IOException, InterruptedException {
         Latencies lag = new Latencies();
         for (; seconds() < untilSeconds; Thread.sleep(POLL)) {
             double ageSeconds = TimeSignal.ageSeconds(api, sender);
@@ -137,7 +138,7 @@ final class EveningHost {
                 .json();
     }
 
-    private void digestOnceAllHaveFinished(Report report) throws IOException, InterruptedException {
+    private void digestOnceAllHaveFinished(BenchReport report) throws IOException, InterruptedException {
         Progress.say("so far: %s", report);
         for (String train : timetable.trainNames()) {
             while (api.get(finishedPath(train)).status() != 200) {
@@ -160,8 +161,8 @@ final class EveningHost {
         return "/v1/records/finished/" + train;
     }
 
-    private Clients clients(int writers) {
-        return new Clients(plan.workload(), expected, api, 1 + host, writers);
+    private BenchClients clients(int writers) {
+        return new BenchClients(plan.workload(), expected, api, 1 + host, writers);
     }
 
     private double seconds() {

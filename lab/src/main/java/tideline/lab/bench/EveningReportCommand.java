@@ -35,7 +35,7 @@ final class EveningReportCommand implements Callable<Integer> {
                     .<JsonNode>readValues(file.toFile())
                     .readAll());
         }
-        Report report = new Report().put("bench", "evening");
+        BenchReport report = new BenchReport().put("bench", "evening");
         boolean verified = true;
         try {
             check(hosts, report);
@@ -48,7 +48,7 @@ final class EveningReportCommand implements Callable<Integer> {
         return verified ? 0 : 1;
     }
 
-    private static void check(List<JsonNode> hosts, Report report) {
+    private static void check(List<JsonNode> hosts, BenchReport report) {
         int expected = hosts.getFirst().path("hosts").asInt();
         WrongResult.unless(hosts.size() == expected, "only %d of %d hosts reported", hosts.size(), expected);
         hosts.forEach(host -> WrongResult.unless(!host.has("wrong"), "%s: %s", host.path("name"), host.path("wrong")));
@@ -61,23 +61,23 @@ final class EveningReportCommand implements Callable<Integer> {
                 .put("records", alive.getFirst().path("records").asLong());
     }
 
-    private static void sumUp(List<JsonNode> hosts, Report report) {
+    private static void sumUp(List<JsonNode> hosts, BenchReport report) {
         List<JsonNode> trains = withDuty(hosts, "returning");
         double[] seconds = figures(trains, "seconds").sorted().toArray();
         report.put("trains", trains.size()).put("seconds_p50", percentile(seconds, 50));
         report.put("seconds_p90", percentile(seconds, 90)).put("seconds_p99", percentile(seconds, 99));
-        Report came = report.section("came");
+        BenchReport came = report.section("came");
         trains.stream()
                 .collect(groupingBy(train -> train.path("came").asText(), TreeMap::new, counting()))
                 .forEach((way, count) -> came.put(way, count.longValue()));
-        Report worst = report.section("worst_train");
+        BenchReport worst = report.section("worst_train");
         WORST_OF.forEach(name -> worst.put(name, most(trains, name)));
         List<JsonNode> depots = withDuty(hosts, "depot");
         for (String cpu : List.of("cpu_seconds", "cpu_seconds_above_quiet")) {
             report.put("depot_" + cpu + "_a_train", figures(depots, cpu).sum() / trains.size());
         }
         for (String duty : List.of("connected", "returning")) {
-            Report lag = report.section("worst_" + duty);
+            BenchReport lag = report.section("worst_" + duty);
             List.of("lag_p99_ms", "lag_max_ms").forEach(name -> lag.put(name, most(withDuty(hosts, duty), name)));
         }
         report.put("all_had_everything_after_seconds", most(hosts, "had_everything_after_seconds"));

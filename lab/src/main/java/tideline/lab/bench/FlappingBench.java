@@ -67,7 +67,7 @@ final class FlappingBench extends Benchmark {
     private int downMillis = 3_000;
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException, GeneralSecurityException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException, GeneralSecurityException {
         report.put("writes", writes).put("large_bodies", largeBodies);
         for (Transfer transfer : transfers) {
             try (Site fresh = site.another()) {
@@ -76,7 +76,7 @@ final class FlappingBench extends Benchmark {
         }
     }
 
-    private void compare(Transfer transfer, Site site, Report report) throws IOException, InterruptedException {
+    private void compare(Transfer transfer, Site site, BenchReport report) throws IOException, InterruptedException {
         prepare(transfer, site);
         ReplicaProcess depot = site.depot(Past.DEPOT);
         String mode = transfer == Transfer.COMPACTED ? "auto" : "exact";
@@ -85,7 +85,7 @@ final class FlappingBench extends Benchmark {
         site.startAll();
         if (transfer == Transfer.UPLOAD) {
             for (Train train : List.of(flapping, steady)) {
-                new Clients(site, train.api(), 1 + train.number(), 1).sendBacklog(writes);
+                new BenchClients(site, train.api(), 1 + train.number(), 1).sendBacklog(writes);
                 writeLargeBodies(train.api(), site.workload().seed() + train.number(), 1);
             }
         } else {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import tideline.clock.Lineage;
 import tideline.lab.fleet.ReplicaProcess;
-import tideline.lab.workload.History;
+import tideline.lab.workload.WriteHistory;
 import tideline.record.Write;
 
 /**
@@ -25,7 +25,7 @@ final class FleetFeed implements AutoCloseable {
     private static final int BLOCKS_PER_SECOND = 25;
 
     private final Site site;
-    private final History history;
+    private final WriteHistory history;
     private final Lineage lineage;
     private final Map<String, Uploader> trains = new HashMap<>();
     private final Uploader restOfFleet;
@@ -38,9 +38,9 @@ final class FleetFeed implements AutoCloseable {
         this.history = past.history();
         this.lineage = past.lineage();
         for (int i = 0; i < ownTrains; i++) {
-            var train = new Uploader(site, past, depot, History.writerName(i));
+            var train = new Uploader(site, past, depot, WriteHistory.writerName(i));
             train.peer().follow(past.map());
-            trains.put(History.writerName(i), train);
+            trains.put(WriteHistory.writerName(i), train);
             beat();
         }
         this.restOfFleet = new Uploader(site, past, depot, NAME);

@@ -49,7 +49,7 @@ final class GapTrial {
         this.undisturbedBytes = trimmedBytes;
     }
 
-    void run(Kind kind, Site site, Report report) throws IOException, InterruptedException {
+    void run(Kind kind, Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("gap_minutes", gapMinutes).put("mbit", link.megabitsPerSecond());
         report.put("trial", Ndjson.word(kind));
         report.put("trimmed_snapshot_mb", trimmedBytes / 1e6);
@@ -74,7 +74,7 @@ final class GapTrial {
         Progress.say("%s", report);
     }
 
-    private Homecoming undisturbed(Site site, ReplicaProcess depot, Report report, String... trainFlags)
+    private Homecoming undisturbed(Site site, ReplicaProcess depot, BenchReport report, String... trainFlags)
             throws IOException, InterruptedException {
         Homecoming homecoming = new Homecoming(site, depot, 1, link, trainFlags);
         homecoming.writeOffline(archive.plan().writesIn(gapMinutes), report);
@@ -86,7 +86,7 @@ final class GapTrial {
         return homecoming;
     }
 
-    private void exact(Site site, ReplicaProcess depot, Report report) throws IOException, InterruptedException {
+    private void exact(Site site, ReplicaProcess depot, BenchReport report) throws IOException, InterruptedException {
         departures.releaseTrain(gapMinutes);
         Homecoming homecoming = undisturbed(site, depot, report, "--catch-up", "exact");
         long missed = archive.plan().writesIn(gapMinutes);
@@ -98,14 +98,14 @@ final class GapTrial {
         report.put("writes_truncated_meanwhile", homecoming.writesTruncated());
     }
 
-    private void reportTo(Report report, Interruptions.Outcome outcome) throws IOException {
+    private void reportTo(BenchReport report, Interruptions.Outcome outcome) throws IOException {
         report.put("faults", outcome.faults()).put("seconds", outcome.seconds());
         report.put("came", Arrival.wayOf(outcome.received()));
         reportBytes(report, outcome.seconds(), outcome.linkBytes());
         report.put("percent_sent_again", 100.0 * (outcome.linkBytes() - undisturbedBytes) / undisturbedBytes);
     }
 
-    private void reportBytes(Report report, double seconds, long linkBytes) throws IOException {
+    private void reportBytes(BenchReport report, double seconds, long linkBytes) throws IOException {
         report.put("link_mb", linkBytes / 1e6).put("times_trimmed_bytes", (double) linkBytes / trimmedBytes);
         if (link.megabitsPerSecond() > 0) {
             report.put("times_trimmed_seconds", seconds / (trimmedBytes * 8 / (link.megabitsPerSecond() * 1e6)));

@@ -73,7 +73,7 @@ final class GapsBench extends Benchmark {
     }
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException, GeneralSecurityException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException, GeneralSecurityException {
         List<Integer> longestFirst = gaps.stream()
                 .map(gap -> (int) Units.duration(gap).toMinutes())
                 .sorted(Comparator.reverseOrder())

@@ -16,9 +16,9 @@ import java.util.function.Supplier;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Lineage;
-import tideline.lab.workload.History;
 import tideline.lab.workload.Preload;
 import tideline.lab.workload.Workload;
+import tideline.lab.workload.WriteHistory;
 import tideline.record.Write;
 import tideline.record.block.Block;
 
@@ -59,7 +59,8 @@ final class HistoryArchive {
         Expected expected = new Expected(workload);
         long startMillis = System.currentTimeMillis() - plan.minutes() * 60_000L;
         Preload preload = new Preload(workload, lineage, startMillis - 1000);
-        History history = new History(workload, Workload.WRITERS, lineage, startMillis, plan.writesPerSecond());
+        WriteHistory history =
+                new WriteHistory(workload, Workload.WRITERS, lineage, startMillis, plan.writesPerSecond());
         BlockEncoder encoder = new BlockEncoder(lineage, expected);
         for (int part = 0; part < plan.parts(); part++) {
             Path file = folder.resolve(nameOf(part));

@@ -24,7 +24,7 @@ final class Homecoming {
     private final Site site;
     private final ReplicaProcess depot;
     private final List<Train> trains = new ArrayList<>();
-    private final List<Clients> crews = new ArrayList<>();
+    private final List<BenchClients> crews = new ArrayList<>();
     private final CountDownLatch allCurrent = new CountDownLatch(1);
     private List<Arrival> arrivals = List.of();
     private double depotCpuSeconds;
@@ -39,7 +39,7 @@ final class Homecoming {
             Train train = site.train(depot, trainFlags);
             train.link().shape(link);
             trains.add(train);
-            crews.add(new Clients(site, train.api(), 1 + train.number(), 1));
+            crews.add(new BenchClients(site, train.api(), 1 + train.number(), 1));
         }
         Progress.say("starting a depot and %d trains", trainCount);
         site.startAll();
@@ -54,20 +54,20 @@ final class Homecoming {
     }
 
     /** Has each train make as many writes as one of the busiest writers would have while the fleet made so many. */
-    void writeOffline(long fleetWrites, Report report) throws IOException, InterruptedException {
+    void writeOffline(long fleetWrites, BenchReport report) throws IOException, InterruptedException {
         long each = Math.round(fleetWrites * Workload.shareOf(0, Workload.WRITERS));
         Parallel.forEach(crews, crew -> crew.sendBacklog(each));
         report.put("own_backlog", each);
     }
 
     /** Restores the links, and returns once every train is current and writes have stopped. */
-    void run(Report report, Meanwhile meanwhile) throws IOException, InterruptedException {
+    void run(BenchReport report, Meanwhile meanwhile) throws IOException, InterruptedException {
         site.awaitPrepared();
         System.gc(); // Or the garbage of the preparation would show up in the clients' latencies.
-        try (Paced fleet = new Clients(
+        try (Paced fleet = new BenchClients(
                                 site, depot.api(), 1_000 + trains.getFirst().number(), Workload.WRITERS)
                         .writeAt(site.rate());
-                Crew crew = new Crew(site.workload(), site.rate(), crews.getFirst())) {
+                CrewCalls crew = new CrewCalls(site.workload(), site.rate(), crews.getFirst())) {
             Thread.sleep(WARM_UP);
             fleet.latencies().reset();
             crew.startTiming();

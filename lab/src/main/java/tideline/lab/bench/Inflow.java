@@ -26,7 +26,7 @@ final class Inflow {
         }
     }
 
-    void reportTo(Report report) {
+    void reportTo(BenchReport report) {
         report.put("first_data_seconds", firstDataSeconds);
         report.put("longest_stall_seconds", longestStallSeconds).put("longest_stall_from", longestStallFromSeconds);
     }

@@ -46,7 +46,7 @@ final class Interruptions {
     private final ReplicaProcess depot;
     private final Train train;
     private final Spacing spacing;
-    private final Clients fleet;
+    private final BenchClients fleet;
     private Paced load;
 
     /** @param depots the train returns to the first, which takes the fleet's writes */
@@ -56,7 +56,7 @@ final class Interruptions {
         this.spacing = spacing;
         this.depot = depots.getFirst();
         this.train = site.train(depots);
-        this.fleet = new Clients(site, depot.api(), 1_000, Workload.WRITERS);
+        this.fleet = new BenchClients(site, depot.api(), 1_000, Workload.WRITERS);
         train.links().forEach(each -> each.shape(link));
         site.startAll();
         site.awaitPrepared();

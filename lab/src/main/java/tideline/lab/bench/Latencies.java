@@ -22,7 +22,7 @@ final class Latencies {
         return micros.getValueAtPercentile(percentile) / 1e3;
     }
 
-    void reportTo(Report report, String name) {
+    void reportTo(BenchReport report, String name) {
         report.put(name + "_p99_ms", millisAt(99)).put(name + "_max_ms", millisAt(100));
     }
 }

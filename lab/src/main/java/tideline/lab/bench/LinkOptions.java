@@ -24,7 +24,7 @@ final class LinkOptions {
     }
 
     /** Sets the time taken against the least that the link allows for these bytes. */
-    void reportTo(Report report, double seconds, long bytes) {
+    void reportTo(BenchReport report, double seconds, long bytes) {
         if (megabitsPerSecond > 0) {
             report.put("mbit", megabitsPerSecond).put("round_trip_ms", roundTripMillis);
             report.put("times_link_floor", seconds / (bytes * 8 / (megabitsPerSecond * 1e6)));

@@ -23,11 +23,11 @@ final class LocalWritesBench extends Benchmark {
     private long held;
 
     private interface Call {
-        void make(Clients client, BareClient socket) throws IOException, InterruptedException;
+        void make(BenchClients client, BareClient socket) throws IOException, InterruptedException;
     }
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         if (held > 0) {
             try (Past past = new Past(site, held)) {
                 past.logged(held);
@@ -38,8 +38,8 @@ final class LocalWritesBench extends Benchmark {
         Train train = site.train(depot);
         train.link().heal();
         site.startAll();
-        List<Clients> clients = IntStream.range(0, clientCount + BATCH_CLIENTS)
-                .mapToObj(group -> new Clients(site, train.api(), group, 10))
+        List<BenchClients> clients = IntStream.range(0, clientCount + BATCH_CLIENTS)
+                .mapToObj(group -> new BenchClients(site, train.api(), group, 10))
                 .toList();
 
         Progress.say("sending batches to a train");
@@ -48,7 +48,7 @@ final class LocalWritesBench extends Benchmark {
         batches.reportTo(report, "batch");
 
         Progress.say("sending single requests");
-        List<Clients> rest = clients.subList(BATCH_CLIENTS, clients.size());
+        List<BenchClients> rest = clients.subList(BATCH_CLIENTS, clients.size());
         Latencies singles =
                 flatOut(rest, train, (each, socket) -> each.send(each.next(1).getFirst(), "", socket));
         report.put("clients", clientCount).put("single_writes_per_second", singles.count() / seconds);
@@ -56,7 +56,8 @@ final class LocalWritesBench extends Benchmark {
         Agreement.check(site, report);
     }
 
-    private Latencies flatOut(List<Clients> clients, Train train, Call call) throws IOException, InterruptedException {
+    private Latencies flatOut(List<BenchClients> clients, Train train, Call call)
+            throws IOException, InterruptedException {
         Latencies latencies = new Latencies();
         Stopwatch watch = new Stopwatch();
         Parallel.forEach(clients, each -> {

@@ -10,9 +10,9 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
-import tideline.lab.workload.History;
 import tideline.lab.workload.Preload;
 import tideline.lab.workload.Workload;
+import tideline.lab.workload.WriteHistory;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -29,7 +29,7 @@ final class Past implements AutoCloseable {
 
     private final Site site;
     private final Lineage lineage = new Lineage();
-    private final History history;
+    private final WriteHistory history;
     private final int stretchWrites;
     private final PreparedFolder folder;
     private final BlockEncoder encoder;
@@ -38,7 +38,7 @@ final class Past implements AutoCloseable {
     Past(Site site, long writes) throws IOException {
         this.site = site;
         long startMillis = System.currentTimeMillis() - writes * 1000 / Workload.WRITES_PER_SECOND;
-        this.history = new History(site.workload(), Workload.WRITERS, lineage, startMillis);
+        this.history = new WriteHistory(site.workload(), Workload.WRITERS, lineage, startMillis);
         this.stretchWrites = BlockEncoder.stretchWrites(site.workload().shape());
         this.encoder = new BlockEncoder(lineage, site.expected());
         this.folder = new PreparedFolder(site.folderOf(DEPOT), DEPOT, lineage);
@@ -49,7 +49,7 @@ final class Past implements AutoCloseable {
     }
 
     /** For carrying on where the past ends. */
-    History history() {
+    WriteHistory history() {
         return history;
     }
 

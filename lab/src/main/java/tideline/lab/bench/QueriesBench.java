@@ -46,7 +46,7 @@ final class QueriesBench extends Benchmark {
     }
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException, GeneralSecurityException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException, GeneralSecurityException {
         report.put("defects", site.workload().defects()).put("writes", writes);
         try (Past past = new Past(site, writes)) {
             past.preloadDefects();

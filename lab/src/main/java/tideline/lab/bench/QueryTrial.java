@@ -41,7 +41,7 @@ final class QueryTrial {
     @Mixin
     private final LinkOptions link = new LinkOptions();
 
-    void run(Plan plan, Site site, Report report) throws IOException, InterruptedException {
+    void run(Plan plan, Site site, BenchReport report) throws IOException, InterruptedException {
         int indexes = plan.indexes();
         report.put("indexes", indexes);
         ReplicaProcess depot = site.depot(Past.DEPOT);
@@ -54,7 +54,7 @@ final class QueryTrial {
             interrupt(train, plan.interruptMegabytes());
             report.put("interrupted", true);
         }
-        homecoming.run(new Report(), () -> {
+        homecoming.run(new BenchReport(), () -> {
             if (indexes > 0) {
                 awaitFirstAnswer(homecoming, train.api(), plan.queriesMeanwhile() ? QUERIES_PER_SECOND : 0, report);
             }
@@ -62,7 +62,7 @@ final class QueryTrial {
         Arrival arrival = homecoming.firstArrival();
         report.put("came", Arrival.wayOf(arrival.received())).put("link_mb", arrival.linkBytes() / 1e6);
         report.put("current_seconds", arrival.seconds()).put("train_cpu_seconds", arrival.cpuSeconds());
-        try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {
+        try (Paced _ = new BenchClients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {
             if (seconds > 0 && plan.isPlain()) {
                 steadyState(indexes, train.replica(), report);
             }
@@ -70,14 +70,14 @@ final class QueryTrial {
                 recover(train.replica(), report);
             }
         }
-        Agreement.check(site, new Report());
+        Agreement.check(site, new BenchReport());
         if (indexes > 0) {
             report.put("matches_compared", new DefectQueries(train.api()).compareWithScan(site.workload()));
         }
         Progress.say("%s", report);
     }
 
-    private void build(int indexes, ReplicaProcess train, Report report) throws IOException, InterruptedException {
+    private void build(int indexes, ReplicaProcess train, BenchReport report) throws IOException, InterruptedException {
         Meter meter = new Meter(train);
         Stopwatch watch = new Stopwatch();
         for (int i = 0; i < indexes; i++) {
@@ -108,7 +108,7 @@ final class QueryTrial {
     }
 
     /** Asks the moment that the train says that it is current, while all the writes go on. */
-    private static void awaitFirstAnswer(Homecoming homecoming, Api train, int queriesDuring, Report report)
+    private static void awaitFirstAnswer(Homecoming homecoming, Api train, int queriesDuring, BenchReport report)
             throws IOException, InterruptedException {
         Stopwatch sinceRestored = new Stopwatch();
         var queries = new DefectQueries(train);
@@ -123,7 +123,7 @@ final class QueryTrial {
         }
     }
 
-    private void steadyState(int indexes, ReplicaProcess train, Report report)
+    private void steadyState(int indexes, ReplicaProcess train, BenchReport report)
             throws IOException, InterruptedException {
         Thread.sleep(WARM_UP_SECONDS * 1000L);
         Meter withoutQueries = new Meter(train);
@@ -144,7 +144,7 @@ final class QueryTrial {
         }
     }
 
-    private static void recover(ReplicaProcess train, Report report) throws IOException, InterruptedException {
+    private static void recover(ReplicaProcess train, BenchReport report) throws IOException, InterruptedException {
         train.kill();
         report.put("after_kill_seconds", timeStartAndFirstAnswer(train));
         train.kill();

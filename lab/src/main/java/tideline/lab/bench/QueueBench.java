@@ -34,7 +34,7 @@ final class QueueBench extends Benchmark {
     private int reclaimAfterSeconds = 60;
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         String[] flags = {"--reclaim-after", reclaimAfterSeconds + "s"};
         ReplicaProcess depot = site.depot(Past.DEPOT, flags);
         Train train = site.train(depot, flags);

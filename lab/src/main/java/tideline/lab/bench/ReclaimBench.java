@@ -17,9 +17,9 @@ import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.lab.workload.History;
 import tideline.lab.workload.Preload;
 import tideline.lab.workload.Workload;
+import tideline.lab.workload.WriteHistory;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -54,7 +54,7 @@ final class ReclaimBench extends Benchmark {
     private final Lineage lineage = new Lineage();
 
     @Override
-    void measure(Site site, Report report) throws IOException {
+    void measure(Site site, BenchReport report) throws IOException {
         Workload workload = site.workload();
         Path reclaimingFolder = Files.createDirectory(site.folderOf("reclaiming"));
         Path keepingFolder = Files.createDirectory(site.folderOf("keeping"));
@@ -68,7 +68,7 @@ final class ReclaimBench extends Benchmark {
                 apply(assets.next(Math.min(left, STRETCH_WRITES)).get(), both);
             }
             int rate = (int) Math.max(1, (long) Workload.WRITES_PER_SECOND * workload.assets() / FULL_SIZE_ASSETS);
-            History history = new History(workload, Workload.WRITERS, lineage, startMillis, rate);
+            WriteHistory history = new WriteHistory(workload, Workload.WRITERS, lineage, startMillis, rate);
             Queue<ClockMap> checkpoints = new ArrayDeque<>();
             for (int day = 1; day <= days; day++) {
                 Progress.update("day %d", day);
@@ -85,7 +85,7 @@ final class ReclaimBench extends Benchmark {
                     sweepSeconds += checkpoints.size() > STEPS_A_DAY ? sweep(reclaiming, checkpoints.remove()) : 0;
                 }
                 WrongResult.unless(showTheSame(reclaiming, keeping), "the stores differ on day %d", day);
-                Report today = report.appendSection("days").put("day", day).put("sweep_cpu_seconds", sweepSeconds);
+                BenchReport today = report.appendSection("days").put("day", day).put("sweep_cpu_seconds", sweepSeconds);
                 countRows(reclaiming, today);
                 Key hottest = new Key("defects", workload.hottestDefect());
                 size(reclaiming, reclaimingFolder, hottest, today.section("reclaiming"));
@@ -135,7 +135,7 @@ final class ReclaimBench extends Benchmark {
         }
     }
 
-    private static void countRows(RocksStore store, Report report) {
+    private static void countRows(RocksStore store, BenchReport report) {
         long records = 0;
         long bytes = 0;
         try (View view = store.view();
@@ -166,7 +166,7 @@ final class ReclaimBench extends Benchmark {
         }
     }
 
-    private void size(RocksStore store, Path folder, Key hottest, Report report) throws IOException {
+    private void size(RocksStore store, Path folder, Key hottest, BenchReport report) throws IOException {
         // A sample has as many writers as the whole fleet, so their lineage would swamp it.
         List<Clock> clocks = new CausalContext(lineage, ClockMap.EMPTY).clocksMissing(store.applied());
         long lineageBytes = new ByteWriter().list(clocks, Clock::writeTo).size();

@@ -26,7 +26,7 @@ final class RemoteTrainBench extends Benchmark {
     private int seconds = 600;
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         Past past = new Past(site, held);
         try (past) {
             past.logged(held);
@@ -47,7 +47,7 @@ final class RemoteTrainBench extends Benchmark {
     }
 
     /** Reports, for each state, how long each of the train's spells in it lasted. */
-    private void timeStates(ReplicaProcess depot, Report report) throws IOException, InterruptedException {
+    private void timeStates(ReplicaProcess depot, BenchReport report) throws IOException, InterruptedException {
         String state = "unlinked";
         Stopwatch spell = new Stopwatch();
         for (Stopwatch run = new Stopwatch(); run.seconds() < seconds; Thread.sleep(POLL_MILLIS)) {

@@ -31,7 +31,7 @@ final class ResidueBench extends Benchmark {
     private final Lineage lineage = new Lineage();
 
     @Override
-    void measure(Site site, Report report) throws IOException {
+    void measure(Site site, BenchReport report) throws IOException {
         for (Merge merge : Merge.values()) {
             String name = merge == Merge.KEEP ? "keep" : "latest";
             Progress.say("writing, replacing and deleting %,d records by %s", RECORDS, name);

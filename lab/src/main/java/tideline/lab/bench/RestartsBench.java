@@ -23,7 +23,7 @@ final class RestartsBench extends Benchmark {
     private int restarts = 1_000;
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("restarts", restarts);
         ClockMap held;
         try (Past past = new Past(site, (restarts + 1L) * Workload.WRITERS + WRITES_SINCE)) {
@@ -41,7 +41,7 @@ final class RestartsBench extends Benchmark {
         site.awaitPrepared();
         countBytes(train, report);
         System.gc();
-        try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {
+        try (Paced _ = new BenchClients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate())) {
             shakeHands(site, depot, held, WARM_UP_HANDSHAKES);
             Latencies latencies = shakeHands(site, depot, held, TIMED_HANDSHAKES);
             latencies.reportTo(report.put("dial_to_verdict_p50_ms", latencies.millisAt(50)), "dial_to_verdict");
@@ -51,7 +51,7 @@ final class RestartsBench extends Benchmark {
     }
 
     /** Nothing is missing, so all that crosses a real train's link is TLS, handshake and verdicts. */
-    private static void countBytes(Train train, Report report) throws IOException, InterruptedException {
+    private static void countBytes(Train train, BenchReport report) throws IOException, InterruptedException {
         train.link().heal();
         Agreement.awaitReadable(train.api(), "current");
         Thread.sleep(500); // The verdicts may follow the moment at which it knows that it is current.

@@ -36,7 +36,7 @@ final class SnapshotBench extends Benchmark {
     private int cutsMade;
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trains);
         prepare(site);
         ReplicaProcess depot = site.depot(Past.DEPOT);
@@ -48,14 +48,15 @@ final class SnapshotBench extends Benchmark {
             for (Train train : homecoming.trains()) {
                 site.retire(train);
             }
-            Report full = report.section("full");
+            BenchReport full = report.section("full");
             Homecoming newcomer = new Homecoming(site, depot, 1, link.shape());
             newcomer.run(full, () -> {});
             conclude(site, newcomer, full);
         }
     }
 
-    private void conclude(Site site, Homecoming homecoming, Report report) throws IOException, InterruptedException {
+    private void conclude(Site site, Homecoming homecoming, BenchReport report)
+            throws IOException, InterruptedException {
         int count = homecoming.trains().size();
         WrongResult.unless(homecoming.total("snapshots") >= count, "a train is current without a snapshot");
         report.put("link_mb", homecoming.linkBytes() / 1e6 / count);

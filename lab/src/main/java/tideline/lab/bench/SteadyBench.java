@@ -37,7 +37,7 @@ final class SteadyBench extends Benchmark {
     private final LinkOptions link = new LinkOptions();
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         Past past = new Past(site, held);
         try (past) {
             if (preload) {
@@ -53,7 +53,7 @@ final class SteadyBench extends Benchmark {
         site.startAll();
         site.awaitPrepared();
         try (FleetFeed feed = new FleetFeed(site, past, depot, trains - 1)) {
-            try (Paced _ = new Clients(site, train.api(), 1, 1).writeAt(ownRate)) {
+            try (Paced _ = new BenchClients(site, train.api(), 1, 1).writeAt(ownRate)) {
                 Progress.say("warming up");
                 Thread.sleep(WARM_UP_SECONDS * 1000L);
                 stream(depot, train, feed, report);
@@ -63,7 +63,7 @@ final class SteadyBench extends Benchmark {
         Agreement.check(site, report);
     }
 
-    private void stream(ReplicaProcess depot, Train train, FleetFeed feed, Report report)
+    private void stream(ReplicaProcess depot, Train train, FleetFeed feed, BenchReport report)
             throws IOException, InterruptedException {
         Meter depotMeter = new Meter(depot);
         Meter trainMeter = new Meter(train.replica());
@@ -87,7 +87,7 @@ final class SteadyBench extends Benchmark {
         report.put("depot_peak_mb", depotMeter.peakMegabytes()).put("train_peak_mb", trainMeter.peakMegabytes());
     }
 
-    private static void restart(Train train, Report report) throws IOException, InterruptedException {
+    private static void restart(Train train, BenchReport report) throws IOException, InterruptedException {
         Progress.say("killing the train");
         train.replica().kill();
         Stopwatch watch = new Stopwatch();

@@ -40,7 +40,7 @@ final class StormBench extends Benchmark {
     private final Latencies toVerdict = new Latencies();
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trains);
         if (crowdDir != null && trains > 1) {
             site.setApart(Homecoming.names(trains).subList(1, trains), crowdDir);

@@ -9,10 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.clock.Lineage;
 import tideline.lab.fleet.Ports;
-import tideline.lab.workload.History;
 import tideline.lab.workload.Ndjson;
 import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
+import tideline.lab.workload.WriteHistory;
 import tideline.record.Edit;
 
 /**
@@ -29,7 +29,7 @@ final class TarantoolBench extends Benchmark {
     private long writes = 18_000_000;
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         if (site.workload().shape() != RecordShape.RAILWAY) {
             throw new IllegalArgumentException("Tarantool's schema fits the railway shape only");
         }
@@ -49,7 +49,8 @@ final class TarantoolBench extends Benchmark {
 
     /** Returns the source's position after the last write. */
     private long load(Site site, TarantoolNode source) throws IOException {
-        History history = new History(site.workload(), Workload.WRITERS, new Lineage(), System.currentTimeMillis());
+        WriteHistory history =
+                new WriteHistory(site.workload(), Workload.WRITERS, new Lineage(), System.currentTimeMillis());
         Path file = site.folderOf("backlog.ndjson");
         try (OutputStream out = Files.newOutputStream(file)) {
             for (long done = 0; done < writes; done += STRETCH) {
@@ -65,7 +66,7 @@ final class TarantoolBench extends Benchmark {
         return end;
     }
 
-    private void time(TarantoolNode source, TarantoolNode replica, long end, Report report)
+    private void time(TarantoolNode source, TarantoolNode replica, long end, BenchReport report)
             throws IOException, InterruptedException {
         Meter sourceMeter = new Meter(source.handle());
         Meter replicaMeter = new Meter(replica.handle());

@@ -16,7 +16,7 @@ final class TunnelBench extends Benchmark {
     private int retentionSeconds = 60;
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("retention_seconds", retentionSeconds);
         Past past = new Past(site, Workload.WRITES_PER_SECOND);
         try (past) {
@@ -45,7 +45,7 @@ final class TunnelBench extends Benchmark {
     }
 
     /** The probes are the trains' writes, and they begin at the moment that the depot is lost. */
-    private void stayAway(List<Train> pair, Report report) throws IOException, InterruptedException {
+    private void stayAway(List<Train> pair, BenchReport report) throws IOException, InterruptedException {
         Progress.say("away from the depot");
         try (Paced there = LagProbe.start(pair.getFirst().api(), pair.getLast().api());
                 Paced back =
@@ -56,11 +56,11 @@ final class TunnelBench extends Benchmark {
         }
     }
 
-    private static void deliver(Site site, ReplicaProcess depot, List<Train> pair, LocalNetwork lan, Report report)
+    private static void deliver(Site site, ReplicaProcess depot, List<Train> pair, LocalNetwork lan, BenchReport report)
             throws IOException, InterruptedException {
         Train absent = pair.getFirst();
         Train carrier = pair.getLast();
-        Clients crew = new Clients(site, absent.api(), 1, 1);
+        BenchClients crew = new BenchClients(site, absent.api(), 1, 1);
         String lastTag = crew.send(crew.next(1));
         Agreement.awaitReadable(carrier.api(), lastTag);
         JsonNode status = absent.api().status();

@@ -33,7 +33,7 @@ final class VerdictsBench extends Benchmark {
     private final List<Case> cases = new ArrayList<>();
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes);
         ClockMap allButOne = prepare(site);
         ReplicaProcess depot = site.depot(Past.DEPOT, "--log-retention", "12h");
@@ -42,7 +42,7 @@ final class VerdictsBench extends Benchmark {
         site.awaitPrepared();
         fetchOneOldWrite(site, depot, allButOne, report);
         System.gc();
-        try (Paced _ = new Clients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate());
+        try (Paced _ = new BenchClients(site, depot.api(), 0, Workload.WRITERS).writeAt(site.rate());
                 StandIn train = new StandIn(site, "asker")) {
             train.link(depot, cases.getFirst().held());
             Progress.say("asking for verdicts");
@@ -90,7 +90,7 @@ final class VerdictsBench extends Benchmark {
         return latencies;
     }
 
-    private static void fetchOneOldWrite(Site site, ReplicaProcess depot, ClockMap allButOne, Report report)
+    private static void fetchOneOldWrite(Site site, ReplicaProcess depot, ClockMap allButOne, BenchReport report)
             throws IOException, InterruptedException {
         try (StandIn train = new StandIn(site, "one-behind")) {
             train.link(depot, allButOne);

@@ -37,7 +37,7 @@ final class WeekendBench extends Benchmark {
     private final LinkOptions link = new LinkOptions();
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         prepare(site);
         ReplicaProcess depot = site.depot(Past.DEPOT);
         depot.start();
@@ -45,7 +45,7 @@ final class WeekendBench extends Benchmark {
         Meter meter = new Meter(depot);
         Duration interval = Units.duration(within).dividedBy(trains);
         List<Future<Arrival>> returns = new ArrayList<>();
-        try (Paced _ = new Clients(site, depot.api(), 1_000, Workload.WRITERS).writeAt(site.rate())) {
+        try (Paced _ = new BenchClients(site, depot.api(), 1_000, Workload.WRITERS).writeAt(site.rate())) {
             for (int number = 0; number < trains; number++) {
                 Train train = site.train(depot);
                 returns.add(Parallel.start(() -> switchOn(site, train)));

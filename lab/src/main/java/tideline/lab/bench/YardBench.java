@@ -46,7 +46,7 @@ final class YardBench extends Benchmark {
     private final List<Train> trains = new ArrayList<>();
 
     @Override
-    void measure(Site site, Report report) throws IOException, InterruptedException {
+    void measure(Site site, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trainCount).put("mbit", megabits);
         report.put("together", together).put("fetcher", mishap.toString());
         Past past = new Past(site, writes + writes / 10);
@@ -58,8 +58,8 @@ final class YardBench extends Benchmark {
         ReplicaProcess depot = site.depot(Past.DEPOT);
         LocalNetwork lan = buildYard(site, depot);
         site.startAll();
-        List<Clients> crews = trains.stream()
-                .map(train -> new Clients(site, train.api(), 1 + train.number(), 1))
+        List<BenchClients> crews = trains.stream()
+                .map(train -> new BenchClients(site, train.api(), 1 + train.number(), 1))
                 .toList();
         Parallel.forEach(crews, crew -> crew.sendBacklog(writes * OWN_WRITES_PER_SECOND / Workload.WRITES_PER_SECOND));
         site.awaitPrepared();
@@ -94,7 +94,7 @@ final class YardBench extends Benchmark {
         return lan;
     }
 
-    private void comeBack(Site site, ReplicaProcess depot, LocalNetwork lan, Report report)
+    private void comeBack(Site site, ReplicaProcess depot, LocalNetwork lan, BenchReport report)
             throws IOException, InterruptedException {
         Progress.say("restoring the links");
         YardWatch watch = new YardWatch(site.expected(), trains);
@@ -130,7 +130,7 @@ final class YardBench extends Benchmark {
         }
     }
 
-    private void stay(ReplicaProcess depot, Report report) throws IOException, InterruptedException {
+    private void stay(ReplicaProcess depot, BenchReport report) throws IOException, InterruptedException {
         Train last = trains.getLast();
         Meter meter = new Meter(last.replica());
         long bytesBefore = linkBytes();

@@ -85,7 +85,7 @@ final class YardWatch {
         return fetcher.train;
     }
 
-    void reportTo(Report report) {
+    void reportTo(BenchReport report) {
         report.put("seconds", worst(each -> each.currentSeconds));
         report.put("own_backlog_safe_seconds", worst(each -> each.safeSeconds));
         report.put("longest_stall_seconds", worst(each -> each.longestStallSeconds));

@@ -21,8 +21,8 @@ public final class LinkProxy implements AutoCloseable {
 
     private final InetSocketAddress target;
     private final ServerSocket listener;
-    private final Lane out = new Lane();
-    private final Lane back = new Lane();
+    private final ProxyLane out = new ProxyLane();
+    private final ProxyLane back = new ProxyLane();
     private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
 
     private volatile boolean refusing;
@@ -107,7 +107,7 @@ public final class LinkProxy implements AutoCloseable {
         reset();
     }
 
-    private Lane lane(Direction direction) {
+    private ProxyLane lane(Direction direction) {
         return switch (direction) {
             case OUT -> out;
             case BACK -> back;

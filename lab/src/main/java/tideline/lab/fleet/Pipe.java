@@ -15,12 +15,12 @@ import java.util.Queue;
 final class Pipe {
     private record Chunk(byte[] bytes, long sentAtNanos) {}
 
-    private final Lane lane;
+    private final ProxyLane lane;
     private final Queue<Chunk> chunks = new ArrayDeque<>();
     private long queuedBytes;
     private volatile boolean senderGone;
 
-    Pipe(Lane lane) {
+    Pipe(ProxyLane lane) {
         this.lane = lane;
     }
 

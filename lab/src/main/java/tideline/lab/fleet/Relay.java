@@ -24,11 +24,11 @@ final class Relay {
 
     private final Socket dialler;
     private final Socket peer = new Socket();
-    private final Lane out;
-    private final Lane back;
+    private final ProxyLane out;
+    private final ProxyLane back;
     private final CountDownLatch ended = new CountDownLatch(1);
 
-    Relay(Socket dialler, Lane out, Lane back) {
+    Relay(Socket dialler, ProxyLane out, ProxyLane back) {
         this.dialler = dialler;
         this.out = out;
         this.back = back;

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.lab.rig.check.Finding;
 import tideline.lab.rig.history.History;
-import tideline.lab.rig.report.Report;
+import tideline.lab.rig.report.RigReport;
 
 /** {@code tideline rig report}. */
 @Command(
@@ -31,7 +31,7 @@ final class ReportCommand implements Callable<Integer> {
     }
 
     static int report(History history, Path out, PrintWriter console) throws IOException {
-        Report report = new Report(history);
+        RigReport report = new RigReport(history);
         Path page = report.writeTo(out);
         for (Finding finding : report.summary().findings()) {
             console.printf(

@@ -26,9 +26,9 @@ import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.flood.FloodCommand;
 import tideline.lab.rig.history.Entry.Run;
 import tideline.lab.rig.history.History;
-import tideline.lab.rig.host.Host;
 import tideline.lab.rig.host.Placement;
 import tideline.lab.rig.host.Releases;
+import tideline.lab.rig.host.RigHost;
 import tideline.lab.rig.scenario.Action;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.rig.scenario.ScenarioText;
@@ -132,7 +132,7 @@ public final class RigCommand implements Callable<Integer> {
     private int runAlone(Scenario scenario, LongFunction<Run> run, Path folder)
             throws IOException, InterruptedException, GeneralSecurityException {
         int firstPort = Ports.freeBlock(2 * scenario.layout().replicas().size());
-        try (Host host = new Host(
+        try (RigHost host = new RigHost(
                 scenario,
                 new Placement(List.of("127.0.0.1"), 0, firstPort, false, folder, releases(scenario), authority()),
                 out,
@@ -158,7 +158,7 @@ public final class RigCommand implements Callable<Integer> {
                 folder,
                 releases(scenario),
                 authority());
-        try (Host host = new Host(scenario, placement, out, console)) {
+        try (RigHost host = new RigHost(scenario, placement, out, console)) {
             host.runWithOthers(run.apply(shared.startEpochSeconds * 1000));
         }
         console.println("The record is in " + out + ", and the replicas' data and logs are in " + folder);

@@ -33,7 +33,7 @@ final class Bodies {
         this.words = new Words(new SplittableRandom(seed));
     }
 
-    Edit edit(Action action, RandomGenerator random, long wallMillis) {
+    Edit edit(CrewAction action, RandomGenerator random, long wallMillis) {
         int number = action.number();
         return switch (action.kind()) {
             case READING -> assetEdit(Op.PATCH, readingId(number, wallMillis), reading(random, wallMillis));

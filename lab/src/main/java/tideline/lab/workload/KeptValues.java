@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
-import tideline.lab.workload.Action.Kind;
+import tideline.lab.workload.CrewAction.Kind;
 import tideline.record.Replaced;
 
 /**
@@ -41,7 +41,7 @@ final class KeptValues {
     }
 
     /** What a write says that it replaces: what other writers' values are shown, or for a delete all there is. */
-    List<Replaced> replacedBy(Action action, long ownClock) {
+    List<Replaced> replacedBy(CrewAction action, long ownClock) {
         List<Replaced> replaced = new ArrayList<>(2);
         boolean deletes = action.kind() == Kind.DELETE_DEFECT;
         int unseen = partsTouchedBy(action.kind());
@@ -59,7 +59,7 @@ final class KeptValues {
     }
 
     /** Takes note that a write has reached every replica. */
-    void spread(Action action, Tag tag, long stamp, List<Replaced> replaced) {
+    void spread(CrewAction action, Tag tag, long stamp, List<Replaced> replaced) {
         Held rest = records[action.number()];
         for (Replaced gone : replaced) {
             rest = without(rest, gone.tag(), gone.presence() ? EVERYTHING : fieldsByParts.indexOf(gone.fields()));

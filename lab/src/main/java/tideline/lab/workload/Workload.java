@@ -72,7 +72,7 @@ public final class Workload {
     public Edit preloadedDefect(int defect, long wallMillis) {
         RandomGenerator random = random(-1L - defect);
         long loggedMillis = wallMillis - random.nextLong(Duration.ofDays(365).toMillis());
-        return bodies.edit(new Action(Action.Kind.PUT_DEFECT, defect), random, loggedMillis);
+        return bodies.edit(new CrewAction(CrewAction.Kind.PUT_DEFECT, defect), random, loggedMillis);
     }
 
     /** The id of the asset that is written most. */

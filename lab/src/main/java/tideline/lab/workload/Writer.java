@@ -2,7 +2,7 @@ package tideline.lab.workload;
 
 import java.io.ByteArrayOutputStream;
 import java.util.random.RandomGenerator;
-import tideline.lab.workload.Action.Kind;
+import tideline.lab.workload.CrewAction.Kind;
 import tideline.record.Edit;
 
 /** One client's endless edits: half to records popular across the fleet, half along its track. For one thread. */
@@ -28,13 +28,13 @@ public final class Writer {
         Ndjson.appendLine(out, next(wallMillis));
     }
 
-    Action nextAction() {
+    CrewAction nextAction() {
         Kind kind = Kind.draw(random);
         boolean popular = random.nextBoolean();
         if (kind == Kind.READING) {
-            return new Action(kind, popular ? workload.popularAsset(random) : stepToNextAsset());
+            return new CrewAction(kind, popular ? workload.popularAsset(random) : stepToNextAsset());
         }
-        return new Action(kind, popular ? workload.popularDefect(random) : stepToNextDefect());
+        return new CrewAction(kind, popular ? workload.popularDefect(random) : stepToNextDefect());
     }
 
     private int stepToNextAsset() {

@@ -109,7 +109,7 @@ class WorkloadTest {
 
     @Test
     void aRestartOpensAClockThatNamesTheLastOne() {
-        History history = new History(workload, 3, lineage, START_MILLIS);
+        WriteHistory history = new WriteHistory(workload, 3, lineage, START_MILLIS);
         Tag before = history.restartEveryWriter().get().getFirst().tag();
         Tag after = history.restartEveryWriter().get().getFirst().tag();
 
@@ -142,7 +142,7 @@ class WorkloadTest {
     }
 
     private List<Write> history() {
-        return new History(workload, Workload.WRITERS, lineage, START_MILLIS)
+        return new WriteHistory(workload, Workload.WRITERS, lineage, START_MILLIS)
                 .next(WRITES)
                 .get();
     }

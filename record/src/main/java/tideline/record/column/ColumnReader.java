@@ -2,7 +2,6 @@ package tideline.record.column;
 
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
-import tideline.record.block.Block;
 
 /** Opens the columns that a {@link ColumnWriter} wrote, by the same calls in the same order, and trusts none of it. */
 public final class ColumnReader implements AutoCloseable {
@@ -13,10 +12,10 @@ public final class ColumnReader implements AutoCloseable {
     private final TextReader texts;
 
     /** Holds nothing that needs closing unless it returns. */
-    public ColumnReader(byte[] packed, TextBuffer buffer) {
+    public ColumnReader(byte[] packed, int maxTextBytes, TextBuffer buffer) {
         unpacker = new BitUnpacker(packed, 0, packed.length);
         try {
-            texts = new TextReader(unpacker, Block.MAX_BYTES, Block.MAX_BYTES, buffer);
+            texts = new TextReader(unpacker, maxTextBytes, maxTextBytes, buffer);
         } catch (MalformedException e) {
             unpacker.close();
             throw e;

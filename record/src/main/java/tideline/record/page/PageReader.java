@@ -38,7 +38,7 @@ public final class PageReader {
 
     public PageReader(byte[] packed, NumberedHeads heads, PageContext context) {
         this.context = context;
-        in = new ColumnReader(packed, context.buffer());
+        in = new ColumnReader(packed, Block.MAX_BYTES, context.buffer());
         try (in) {
             clocks = PageClocks.readFrom(in.plain(), heads);
             rows = (int) in.plain().upTo(ColumnReader.MAX_ROWS);

@@ -21,6 +21,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import tideline.base.bytes.MalformedException;
+import tideline.record.block.Block;
 import tideline.record.block.RandomWrites;
 
 /** Each kind of value should cost little more than the randomness that went into it. */
@@ -148,7 +149,7 @@ class TextColumnTest {
     }
 
     private static List<String> unpack(byte[] packed, int count, BiFunction<ColumnReader, Integer, TextColumn> read) {
-        try (ColumnReader reader = new ColumnReader(packed, new TextBuffer())) {
+        try (ColumnReader reader = new ColumnReader(packed, Block.MAX_BYTES, new TextBuffer())) {
             reader.origins(1);
             return IntStream.range(0, count)
                     .mapToLong(read.apply(reader, count)::next)

@@ -29,6 +29,7 @@ import tideline.server.api.call.Route;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.json.JsonOutput;
+import tideline.server.api.json.StateHeader;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
 import tideline.server.api.records.PreconditionCost;
@@ -43,12 +44,9 @@ import tideline.server.http.Response;
 import tideline.server.http.SpoolSpace;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
-import tideline.sync.model.ReplicaState;
 
 /** The HTTP API: its routes, who may call each, and what every answer carries. */
 public final class HttpApi implements Handler {
-    public static final String STATE_HEADER = "Tideline-State";
-
     private static final String WAIT = "wait_for&timeout";
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
@@ -126,7 +124,7 @@ public final class HttpApi implements Handler {
             response = authorisation.guard(response);
         }
         metrics.countAnswer(response.status());
-        return response.headers().contains(STATE_HEADER) ? response : stamp(response, replica.state());
+        return response.headers().contains(StateHeader.NAME) ? response : StateHeader.stamp(response, replica.state());
     }
 
     @Override
@@ -139,13 +137,9 @@ public final class HttpApi implements Handler {
             json.writeNumberField("status", problem.status());
             json.writeStringField("detail", problem.detail());
         });
-        stamp(response.header("Content-Type", "application/problem+json"), replica.state());
+        StateHeader.stamp(response.header("Content-Type", "application/problem+json"), replica.state());
         problem.headers().forEach(response::header);
         return response;
-    }
-
-    public static Response stamp(Response response, ReplicaState state) {
-        return response.header(STATE_HEADER, state.toString());
     }
 
     /** The disk can fail a call while it is handled, or later while its body is written. */

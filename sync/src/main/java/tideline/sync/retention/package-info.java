@@ -1,5 +1,5 @@
 /**
- * Decides how far tombstones may be dropped. Any choice is safe, since a peer that lacks a dropped tombstone is
- * sent a whole snapshot. That is dear, so the choice waits for age, and for the depots. See docs/reclaiming.md.
+ * Decides what may be forgotten: the old end of the log, and old tombstones. A peer that needed either must then take a
+ * snapshot, so both wait for age and for the depots. See docs/reclaiming.md.
  */
 package tideline.sync.retention;

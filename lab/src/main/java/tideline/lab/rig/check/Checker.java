@@ -15,7 +15,7 @@ public final class Checker {
         Durability durability = new Durability(history, faults);
         Order order = new Order(history, faults);
         Service service = new Service(history, faults);
-        Convergence convergence = new Convergence(history);
+        ConvergenceCheck convergence = new ConvergenceCheck(history);
         return Stream.of(
                         durability.writersKeepWhatTheySaved(),
                         durability.readersKeepWhatTheyShowed(),

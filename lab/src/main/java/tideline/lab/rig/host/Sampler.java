@@ -28,14 +28,14 @@ final class Sampler {
 
     private final Stage stage;
     private final Member member;
-    private final Writer writer;
+    private final LoadClient writer;
     private final Reader reader;
     private final Semaphore nudges = new Semaphore(0);
     private int startsSeen;
     private Counts ofEarlierProcesses = Counts.ZERO;
     private Counts total = Counts.ZERO;
 
-    Sampler(Stage stage, Member member, Writer writer, Reader reader) {
+    Sampler(Stage stage, Member member, LoadClient writer, Reader reader) {
         this.stage = stage;
         this.member = member;
         this.writer = writer;

@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tideline.lab.fleet.Fingerprint;
 import tideline.lab.rig.check.Checker;
-import tideline.lab.rig.check.Convergence;
+import tideline.lab.rig.check.ConvergenceCheck;
 import tideline.lab.rig.check.Faults.Period;
 import tideline.lab.rig.check.Finding;
 import tideline.lab.rig.history.Entry.Footprint;
@@ -59,7 +59,7 @@ final class Figures {
 
     Summary summary() {
         List<Finding> findings = Checker.check(history);
-        Convergence convergence = new Convergence(history);
+        ConvergenceCheck convergence = new ConvergenceCheck(history);
         Lag lag = new Lag(history);
         Fingerprint data =
                 history.all(Settled.class).map(Settled::fingerprint).findFirst().orElse(new Fingerprint("", 0, 0));

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.server.api.HttpApi;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.json.JsonOutput;
+import tideline.server.api.json.StateHeader;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.sync.model.ClockMaps;
@@ -25,7 +25,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
             json.writeNumberField("revoked_certificates", vitals.revokedCertificates());
             json.writeStringField("security_warning", vitals.securityWarning());
         });
-        return HttpApi.stamp(answer, status.state());
+        return StateHeader.stamp(answer, status.state());
     }
 
     /** Healthy means able to save a write. A train in a tunnel is healthy, and restarting it would mend nothing. */
@@ -38,7 +38,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
             json.writeBooleanField("healthy", true);
             json.writeStringField("state", status.state().toString());
         });
-        return HttpApi.stamp(healthy, status.state());
+        return StateHeader.stamp(healthy, status.state());
     }
 
     public Response clocks() throws IOException {

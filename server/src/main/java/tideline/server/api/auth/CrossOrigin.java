@@ -2,7 +2,7 @@ package tideline.server.api.auth;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
-import tideline.server.api.HttpApi;
+import tideline.server.api.json.StateHeader;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
@@ -51,7 +51,7 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
         String origin = asked.get("Origin");
         if (allowed.contains(origin)) {
             response.header("Access-Control-Allow-Origin", origin)
-                    .header("Access-Control-Expose-Headers", "ETag, Retry-After, " + HttpApi.STATE_HEADER);
+                    .header("Access-Control-Expose-Headers", "ETag, Retry-After, " + StateHeader.NAME);
         }
     }
 }

@@ -21,13 +21,13 @@ import tideline.query.index.QueryEngine;
 import tideline.query.index.QueryEngine.IfBuilding;
 import tideline.query.index.QueryEngine.Result;
 import tideline.record.Key;
-import tideline.server.api.HttpApi;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
+import tideline.server.api.json.StateHeader;
 import tideline.server.api.records.RecordReads;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -73,7 +73,8 @@ public final class QueryCalls {
         var query = new PendingQuery(text, request, scheduler);
         ReplicaState state = reads.awaitCondition(call);
         Receiver asObject = (members, out) -> JsonOutput.writeObject(out, members);
-        return HttpApi.stamp(Response.of(200, JsonOutput.JSON_TYPE, out -> run(query, request, asObject, out)), state);
+        return StateHeader.stamp(
+                Response.of(200, JsonOutput.JSON_TYPE, out -> run(query, request, asObject, out)), state);
     }
 
     public Response live(Call call) throws IOException {
@@ -101,7 +102,7 @@ public final class QueryCalls {
                 views,
                 (result, view) ->
                         JsonOutput.writeObject(out, json -> writeConflicts(result.found(), limit, view, json)));
-        return HttpApi.stamp(
+        return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }
 

@@ -16,7 +16,6 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.RecordState;
-import tideline.server.api.HttpApi;
 import tideline.server.api.auth.Tokens;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
@@ -25,6 +24,7 @@ import tideline.server.api.call.ReadScheduler.Reading;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
+import tideline.server.api.json.StateHeader;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
 import tideline.server.http.Request;
@@ -70,11 +70,11 @@ public final class RecordReads {
                 if (isSmall(record)) {
                     Response response =
                             JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
-                    return HttpApi.stamp(response.header("ETag", EntityTag.of(record)), state);
+                    return StateHeader.stamp(response.header("ETag", EntityTag.of(record)), state);
                 }
             }
         }
-        return HttpApi.stamp(getLarge(key, state, call.request()), state);
+        return StateHeader.stamp(getLarge(key, state, call.request()), state);
     }
 
     public Response scan(Call call) throws IOException {
@@ -99,7 +99,7 @@ public final class RecordReads {
                 200,
                 "application/x-ndjson",
                 out -> scheduler.stream(Reading.ofView(this::writeExport), call.request(), out));
-        return HttpApi.stamp(response, state);
+        return StateHeader.stamp(response, state);
     }
 
     /** The SHA-256 of the export, so that anybody can check it. */
@@ -111,7 +111,7 @@ public final class RecordReads {
             json.writeStringField("digest", HexFormat.of().formatHex(digest.digest()));
             json.writeNumberField("records", count);
         });
-        return HttpApi.stamp(
+        return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.stream(reading, call.request(), out)), state);
     }
 
@@ -162,7 +162,7 @@ public final class RecordReads {
     private Response object(Call call, Members members) throws IOException {
         ReplicaState state = awaitCondition(call);
         Reading reading = asObject(members);
-        return HttpApi.stamp(
+        return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }
 
@@ -219,6 +219,6 @@ public final class RecordReads {
                 ? Problem.unavailable("This replica is restoring, so it cannot tell whether the record exists."
                         + " Ask again with wait_for=current, or ask another replica.")
                 : new Problem(404, "This replica holds no such record. Add wait_for=TAG if you expect a recent write.");
-        return problem.withHeader(HttpApi.STATE_HEADER, state.toString());
+        return problem.withHeader(StateHeader.NAME, state.toString());
     }
 }

@@ -13,7 +13,7 @@ import tideline.store.row.KeyRange;
  * @param floor the bands leave out what its map holds
  * @param scannedAt the number of the checkpoint at which it was read from the store. The bands that were added since
  *     replace some of what the earlier ones hold
- * @param scanNanos what that cost, by {@link tideline.store.snapshot.CostEstimator}'s reckoning
+ * @param scanNanos what that cost, by {@link tideline.store.snapshot.write.SnapshotCostEstimator}'s reckoning
  * @param bands none is empty
  */
 record Shard(KeyRange range, BandCheckpoint floor, long scannedAt, long scanNanos, List<Band> bands) {

@@ -83,7 +83,7 @@ public final class SnapshotPreparer implements AutoCloseable {
         this.checkpointBytes = store.appliedBytes() - spool.sizeBytes();
     }
 
-    /** See {@link tideline.store.Store#preparedSnapshot}. */
+    /** See {@link tideline.store.api.Store#preparedSnapshot}. */
     public @Nullable PreparedSnapshot open(ClockMap base, byte[] fromKey) {
         PreparedCatalog catalog = published.get();
         return catalog == null || flushedSince(catalog, store.flushed()).isEmpty()

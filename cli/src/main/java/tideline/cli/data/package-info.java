@@ -1,0 +1,2 @@
+/** The commands that call a running replica. */
+package tideline.cli.data;

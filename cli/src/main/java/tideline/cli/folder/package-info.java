@@ -1,0 +1,2 @@
+/** The commands that work on a stopped replica's folder. */
+package tideline.cli.folder;

@@ -1,0 +1,2 @@
+/** The {@code tideline} command. */
+package tideline.cli;

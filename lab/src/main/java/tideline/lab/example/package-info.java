@@ -1,0 +1,2 @@
+/** A short program that uses the Java client across a tunnel. */
+package tideline.lab.example;

@@ -1,0 +1,2 @@
+/** The commands that exercise a fleet of real processes, and do not serve in one. */
+package tideline.lab;

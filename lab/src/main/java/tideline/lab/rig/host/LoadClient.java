@@ -1,0 +1,142 @@
+package tideline.lab.rig.host;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
+import tideline.lab.rig.history.Entry.Ended;
+import tideline.lab.rig.history.Entry.Request;
+import tideline.lab.rig.history.Entry.Saved;
+import tideline.lab.rig.host.Caller.Reply;
+import tideline.lab.rig.scenario.Scenario;
+import tideline.lab.workload.Ndjson;
+import tideline.lab.workload.Workload;
+import tideline.record.Edit;
+
+/**
+ * The one client that writes to a replica. It sends a batch at a time, so that the order of its writes is known, and
+ * makes up for a slow answer with a larger batch, so that the replica cannot slow the load down.
+ */
+final class LoadClient {
+    private static final int MAX_BATCH_WRITES = 5_000;
+    private static final long BEACON_EVERY_MILLIS = 100;
+    private static final String CONFIRMED = "?wait_for=peer&timeout=1s";
+
+    private final Stage stage;
+    private final Member member;
+    private final Scenario.Load load;
+    private final Caller caller;
+    private final Workload workload;
+    private final int writers;
+    private final LongFunction<Edit> edits;
+    private final double writesPerMilli;
+    private final boolean isBeacon;
+    private final LongAdder saved = new LongAdder();
+    private int lastProbe;
+    private int nextAssetToLoad;
+
+    LoadClient(Stage stage, Member member, Workload workload) {
+        this.stage = stage;
+        this.member = member;
+        this.load = stage.scenario().load();
+        this.caller = new Caller(stage, member.name(), Request.WRITE);
+        int index = stage.scenario().layout().indexOf(member.name());
+        this.workload = workload;
+        this.writers = stage.scenario().layout().replicas().size();
+        this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
+        this.edits = workload.writer(index)::next;
+        this.writesPerMilli = load.writesPerSecond() / 1e3 * Workload.shareOf(index, writers);
+        this.isBeacon = stage.markers().isBeacon(member.name());
+        this.lastProbe = probeAt(stage.now());
+    }
+
+    void writeUntilTheEnd() throws InterruptedException {
+        long everyMillis = isBeacon ? Math.min(BEACON_EVERY_MILLIS, load.batchEveryMillis()) : load.batchEveryMillis();
+        long last = Math.max(0, stage.now());
+        long next = last + ThreadLocalRandom.current().nextLong(everyMillis);
+        double owed = 0;
+        while (next < load.durationMillis()) {
+            stage.sleepUntil(next);
+            long now = stage.now();
+            owed = member.isUp() ? owed + (now - last) * writesPerMilli : 0;
+            last = now;
+            int writes = (int) Math.min(owed, MAX_BATCH_WRITES);
+            owed -= writes;
+            if (member.isUp()) {
+                send(writes, now);
+            }
+            next = Math.max(next + everyMillis, stage.now());
+        }
+    }
+
+    void writeEnd() throws InterruptedException {
+        post(List.of(Markers.end(member.name())), "")
+                .ifPresent(reply -> stage.record().add(new Ended(member.name(), reply.until())));
+    }
+
+    long savedWrites() {
+        return saved.sum();
+    }
+
+    Caller caller() {
+        return caller;
+    }
+
+    private void send(int writes, long now) throws InterruptedException {
+        List<Edit> batch = new ArrayList<>();
+        for (int i = 0; i < writes; i++) {
+            batch.add(edits.apply(System.currentTimeMillis()));
+        }
+        preload(batch, now);
+        if (isBeacon) {
+            batch.add(Markers.beacon(member.name(), now));
+        }
+        int probe = probeAt(now);
+        if (probe > lastProbe) {
+            lastProbe = probe;
+            boolean confirmed = ThreadLocalRandom.current().nextDouble() < load.confirmedShare();
+            batch.add(stage.markers().probe(member.name(), probe));
+            post(batch, confirmed ? CONFIRMED : "")
+                    .ifPresent(reply -> stage.record().add(saved(reply, probe, confirmed)));
+        } else if (!batch.isEmpty()) {
+            post(batch, "");
+        }
+    }
+
+    /** The writers take the assets in turn. */
+    private void preload(List<Edit> batch, long now) {
+        long due = Math.min(load.assets(), load.assets() * now / Math.max(1, load.preloadMillis()));
+        for (; nextAssetToLoad < due && batch.size() < MAX_BATCH_WRITES; nextAssetToLoad += writers) {
+            batch.add(workload.preloaded(nextAssetToLoad, System.currentTimeMillis()));
+        }
+    }
+
+    private Optional<Reply> post(List<Edit> batch, String query) throws InterruptedException {
+        return caller.call(() -> member.api().batch(Ndjson.batch(batch), query), reply -> {
+            int tags = reply.json().required("tags").size();
+            if (tags != batch.size()) {
+                throw new IllegalArgumentException(tags + " tags for " + batch.size() + " writes");
+            }
+            saved.add(tags);
+            return reply;
+        });
+    }
+
+    private Saved saved(Reply reply, int probe, boolean confirmed) {
+        JsonNode tags = reply.json().required("tags");
+        String first = tags.required(0).asText();
+        String last = tags.required(tags.size() - 1).asText();
+        String clock = Tags.clockOf(last);
+        boolean onPeer = confirmed && reply.answer().status() == 200;
+        return new Saved(
+                member.name(), reply.at(), reply.until(), probe, clock, Tags.tickOf(first), Tags.tickOf(last), onPeer);
+    }
+
+    /** Probes are numbered by time, so a host that lost power goes on without knowing which it had sent. */
+    private int probeAt(long time) {
+        return (int) Math.floorDiv(time, stage.scenario().watch().probeEveryMillis());
+    }
+}

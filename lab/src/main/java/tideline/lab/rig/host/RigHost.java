@@ -1,0 +1,167 @@
+package tideline.lab.rig.host;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
+import tideline.lab.rig.check.ConvergenceCheck;
+import tideline.lab.rig.history.Entry;
+import tideline.lab.rig.history.Entry.Did;
+import tideline.lab.rig.history.Entry.Joined;
+import tideline.lab.rig.history.Entry.Run;
+import tideline.lab.rig.history.RecordFile;
+import tideline.lab.rig.scenario.Action;
+import tideline.lab.rig.scenario.Scenario;
+import tideline.lab.workload.Workload;
+
+/**
+ * Runs one machine's share of a scenario. Hosts never talk to each other: they share the scenario and a start time, and
+ * meet only through their replicas' links.
+ */
+public final class RigHost implements AutoCloseable {
+    /** Long enough to tell a replica that settles late from one that never does. */
+    private static final long PATIENCE_MILLIS = ConvergenceCheck.LIMIT_MILLIS + 30_000;
+
+    private static final long FLEET_FORMING_MILLIS = 30_000;
+
+    private final Scenario scenario;
+    private final Placement placement;
+    private final PrintWriter progress;
+    private final List<Member> members;
+    private final RecordFile record;
+
+    public RigHost(Scenario scenario, Placement placement, Path records, PrintWriter progress) throws IOException {
+        this.scenario = scenario;
+        this.placement = placement;
+        this.progress = progress;
+        this.members = placement.members(scenario);
+        this.record = new RecordFile(records, placement.name());
+    }
+
+    /** Runs the whole fleet here, starting the load as soon as the fleet has formed. */
+    public void runAlone(LongFunction<Run> runStartingAt) throws IOException, InterruptedException {
+        startAll(member -> member.suffer(Action.START));
+        awaitAllCurrent();
+        Stage stage = join(runStartingAt.apply(System.currentTimeMillis()));
+        members.forEach(member -> record.add(new Did(member.name(), -1, -1, Action.START)));
+        play(stage, 0);
+    }
+
+    /** Takes part in a run with a fixed start. After a power cut, the same call picks the run up where it is by then. */
+    public void runWithOthers(Run run) throws IOException, InterruptedException {
+        Stage stage = join(run);
+        long joinedAt = record.earlier().isEmpty() ? 0 : stage.now();
+        record.earlier().stream()
+                .mapToLong(Entry::at)
+                .max()
+                .ifPresent(lastSign ->
+                        members.forEach(member -> record.add(new Did(member.name(), lastSign, joinedAt, Action.KILL))));
+        startAll(member -> {
+            Director director = new Director(stage, member);
+            director.playLinks(0, joinedAt);
+            director.act(Action.START);
+        });
+        play(stage, joinedAt);
+        // Other hosts' replicas may still need these.
+        stage.sleepUntil(scenario.load().durationMillis() + ConvergenceCheck.LIMIT_MILLIS);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Member member : members) {
+            member.close();
+        }
+        record.close();
+    }
+
+    private Stage join(Run run) throws IOException {
+        if (record.earlier().stream()
+                .anyMatch(
+                        entry -> entry instanceof Joined joined && !joined.run().equals(run))) {
+            throw new IllegalArgumentException("the output folder holds an unfinished record of another run");
+        }
+        Stage stage = new Stage(run, scenario, record);
+        record.add(new Joined(placement.name(), stage.now(), run, HostMachine.describe()));
+        return stage;
+    }
+
+    private interface Start {
+        void of(Member member) throws IOException, InterruptedException;
+    }
+
+    private void startAll(Start start) throws IOException, InterruptedException {
+        progress.println("Starting " + members.size() + " replicas");
+        Semaphore cores = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+        try (Crew crew = new Crew()) {
+            for (Member member : members) {
+                cores.acquire();
+                crew.start(() -> {
+                    try {
+                        start.of(member);
+                    } finally {
+                        cores.release();
+                    }
+                });
+            }
+            crew.await();
+        }
+    }
+
+    /** Gives up quietly: a fleet that does not form is for the checker to report. */
+    private void awaitAllCurrent() throws IOException, InterruptedException {
+        long deadline = System.currentTimeMillis() + FLEET_FORMING_MILLIS;
+        for (Member member : members) {
+            while (!member.api().get("/v1/status").state().equals("current") && System.currentTimeMillis() < deadline) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private void play(Stage stage, long from) throws IOException, InterruptedException {
+        Workload workload = new Workload(stage.run().seed(), scenario.load().assets());
+        List<String> everyone = scenario.layout().replicas();
+        List<Crew.Task> endings = new ArrayList<>();
+        try (Crew crew = new Crew()) {
+            crew.startEndless(() -> HostMachine.keepSampling(stage, placement.name()));
+            for (Member member : members) {
+                Director director = new Director(stage, member);
+                LoadClient writer = new LoadClient(stage, member, workload);
+                Reader reader = new Reader(stage, member);
+                Sampler sampler = new Sampler(stage, member, writer, reader);
+                crew.start(() -> director.playLinks(from, Long.MAX_VALUE));
+                crew.start(() -> director.playProcess(from));
+                crew.start(writer::writeUntilTheEnd);
+                crew.startEndless(() -> reader.keepGlancing(sampler::nudge));
+                crew.startEndless(() -> reader.keepScanning(everyone));
+                crew.startEndless(sampler::keepSampling);
+                if (scenario.watch().followsFeed()) {
+                    crew.startEndless(new Follower(stage, member)::keepFollowing);
+                }
+                if (stage.survivors().contains(member.name())) {
+                    endings.add(() -> {
+                        writer.writeEnd();
+                        reader.settle(vouchedForBy(member, stage), stage.now() + PATIENCE_MILLIS);
+                    });
+                }
+            }
+            progress.println("Writing for " + scenario.load().durationMillis() / 1000 + " s, with seed "
+                    + stage.run().seed());
+            crew.await();
+            progress.println("Waiting for the fleet to settle");
+            endings.forEach(crew::start);
+            crew.await();
+        }
+    }
+
+    /** Each survivor reads its own probes in the final data, and the first also reads those of the dead. */
+    private List<String> vouchedForBy(Member member, Stage stage) {
+        boolean isFirst = stage.survivors().getFirst().equals(member.name());
+        return scenario.layout().replicas().stream()
+                .filter(writer -> writer.equals(member.name())
+                        || (isFirst && !stage.survivors().contains(writer)))
+                .toList();
+    }
+}

@@ -1,0 +1,2 @@
+/** A binding for the Yahoo! Cloud Serving Benchmark. */
+package tideline.lab.ycsb;

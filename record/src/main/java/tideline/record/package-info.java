@@ -1,0 +1,2 @@
+/** Records as clients see them, and a write on its way from a client's edit to the log. */
+package tideline.record;

@@ -1,0 +1,15 @@
+package tideline.server.api.json;
+
+import tideline.server.http.Response;
+import tideline.sync.model.ReplicaState;
+
+/** Every answer says how far the replica that gave it can be trusted to be recent. */
+public final class StateHeader {
+    public static final String NAME = "Tideline-State";
+
+    private StateHeader() {}
+
+    public static Response stamp(Response response, ReplicaState state) {
+        return response.header(NAME, state.toString());
+    }
+}

@@ -1,0 +1,2 @@
+/** The calls that search, and those that define indexes. */
+package tideline.server.api.queries;

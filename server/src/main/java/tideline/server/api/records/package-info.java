@@ -1,0 +1,2 @@
+/** The calls that read and write records. */
+package tideline.server.api.records;

@@ -1,0 +1,2 @@
+/** The format of a backup. */
+package tideline.server.backup;

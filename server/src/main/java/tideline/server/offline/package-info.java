@@ -1,0 +1,2 @@
+/** Verifying, restoring and salvaging a stopped replica's folder. */
+package tideline.server.offline;

@@ -1,0 +1,2 @@
+/** Names, sizes and durations as people write them. */
+package tideline.server.text;

@@ -1,0 +1,2 @@
+/** Drops the tombstones that are no longer needed, and gives their space back. */
+package tideline.store.tombstone;

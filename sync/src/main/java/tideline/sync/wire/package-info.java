@@ -1,0 +1,2 @@
+/** The messages, and their bytes. docs/protocol.md gives their order. */
+package tideline.sync.wire;

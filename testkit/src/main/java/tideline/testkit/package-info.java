@@ -1,0 +1,2 @@
+/** A disk in memory that fails on request. It is for tests and the simulator, and is never shipped. */
+package tideline.testkit;
