@@ -18,5 +18,5 @@ own clock and still lack one truncated write.
 **What this uncovered.** The reverse stream goes in the train's log order, because the train's writes may depend on
 writes that this depot lacks. So a depot that has been cut off would be sent the same backlog by every train that reaches
 it, and a returning depot by each of its neighbours. The ruling therefore says how many of the missing writes are not the
-source's own, and a replica takes only one such backlog at a time (`Turn`). A train with nothing but its own writes never
+source's own, and a replica takes only one such backlog at a time (`CatchUpPermit`). A train with nothing but its own writes never
 waits for the turn.

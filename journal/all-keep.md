@@ -9,11 +9,11 @@ twice for each GET, once for each write, and again in every fold and flush.
 
 | step | measured by | before | after |
 |---|---|---|---|
-| `Reducer` numbers a record's clocks and lists of names once, and then works on tables of longs. Only the removals that are needed are sorted | the hottest record, read and hashed | 5.1 ms | 1.0 |
+| `EntryReducer` numbers a record's clocks and lists of names once, and then works on tables of longs. Only the removals that are needed are sorted | the hottest record, read and hashed | 5.1 ms | 1.0 |
 | | applying 12 million writes, CPU seconds (the railway mix: 21.1 and 21.2) | 28.7 | 25.4 |
 | the same, and a writer that overwrites its own value looks at no conflict | a local write, µs | 81 | 64 |
 | the cache protects blocks that have been hit | a local write, µs, in one later set of runs | 49.2 | 48.5 |
-| and `Standings` keeps every record that was costly to merge, not only those written twice in a moment | | | 44.4 |
+| and `LiveValueCache` keeps every record that was costly to merge, not only those written twice in a moment | | | 44.4 |
 | and RocksDB's blocks are 8 KB, not 16 | | | **39.9** |
 | or 4 KB | | | 39.3 |
 
@@ -39,5 +39,5 @@ That replica was a train, which writes exactly as a depot does, but had only one
 
 - A write's tail is now the railway mix's own: [waiting for a core and for the collector](client-latency.md). Half of the reads timed are of the hottest record, whose answer is 400 KB.
 - Half of a look-up is RocksDB, reading a block of each file that has the record. A larger store has more such files, and we have not measured one core against a full-size one.
-- A `Standing` is built afresh whenever another writer has touched its record. If a replica's clients and the rest of the fleet *both* wrote the hottest records thousands of times
+- A `LiveValueIndex` is built afresh whenever another writer has touched its record. If a replica's clients and the rest of the fleet *both* wrote the hottest records thousands of times
   a second, that would take cores. Feeding it the remote entries would cure it, at the price of a second copy of the merge rules.

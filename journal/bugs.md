@@ -7,14 +7,14 @@
 | If a source took in many writes after its verdict, every snapshot it made was judged too large for the peer it was made for, and it made them for ever | the simulator: no convergence in 5% of seeds | a snapshot always goes to those it was made for |
 | In a quiet fleet a wiped depot turned down each peer's snapshot, in the hope of a delta from another | the simulator: no convergence in 3 of 6,000 seeds | a depot sends its map again when the peer falls below its cutoff |
 | An offline train gave no hint why: failed dials were neither logged nor in its status | starting a revoked train during the runbook drill | each down link carries `down_reason` |
-| "Falls off the log in" counted from the retention alone, so it was hours too hopeful for a size-bound log or a train that left while behind | reading the fleet view's source of figures | `Reach` allows for both |
+| "Falls off the log in" counted from the retention alone, so it was hours too hopeful for a size-bound log or a train that left while behind | reading the fleet view's source of figures | `RetentionEstimate` allows for both |
 | While a dead root's link timed out, depots grafted links into loops: 5% of a minute's writes arrived twice, and some waited 7 s | the simulator's named case for a lost root | a silent parent is bypassed after 2.5 s, and nothing is grafted meanwhile: no duplicates |
 | A block was closed only after the write that overfilled it, so bodies of very long or very many names could make one that readers refuse. | Reading the writer's limits against the reader's. | A write is weighed before it goes in, and a lone giant is read back. `BlocksTest.bodiesThatAreAllNamesFit`. |
 | A train that was catching up counted its download as writes still to send, with minutes left | looking at the page of a real train on a slow link | the sender leaves out what it logged from that peer |
 | One flipped bit in a record type in RocksDB's manifest made `open` spin for ever | `FlippedBitsTest`, at 150 flips a file | check the record types first, and treat a bad one as damage |
 | A replica killed on a full disk could not start: replay insisted on flushing a backlog that had fitted in memory before | batches written until a small file system filled up, then `kill -9` | replay holds up to three backlogs in memory while the disk is full |
 | A source with an old disk, asked again on one link, could not place a clock of its own that the requester had learnt since: it resent writes, or forced a needless snapshot | the simulator, holding each verdict against what the requester really had (21 of 700 seeds) | each request names the source's own writes, and an inquiry asks for all at once |
-| 3,000 clients that asked for a 1 MB record and never read it filled the heap and ended the replica. Closing the oldest of 256 did not help: the closed ones' threads queued behind new ones, still holding their records. | A script that abused one real replica | Large answers take one of 64 turns before they read (`Turn`); `HttpServiceTest` |
+| 3,000 clients that asked for a 1 MB record and never read it filled the heap and ended the replica. Closing the oldest of 256 did not help: the closed ones' threads queued behind new ones, still holding their records. | A script that abused one real replica | Large answers take one of 64 turns before they read (`CatchUpPermit`); `HttpServiceTest` |
 | At the bound on connections, accepting resumed only when one closed, not when they fell idle, so a newcomer could wait 15 minutes. | Rereading the code | `HttpService.makeRoom` looks again every 50 ms; `HttpServiceTest` |
 | A client that closed its sending side after a large body lost its answer, one time in three: with reading paused, Netty's epoll transport drops such a socket from its set, and then fails to add it back. | `HttpServiceTest` failing now and then, repeated 500 times | Clients are served by the JDK's selector; 0 failures in 620 |
 | An overloaded depot was taken for a broken tree, and the grafts that followed sent it its backlog several times | the rig: a storm of 240 replicas on saturated hosts | graft only when nothing is arriving; a stream that is far behind takes the turn |
@@ -49,7 +49,7 @@
 | `If-Match` was ignored, so two clients of one replica could overwrite each other unawares | an outside check | [conditional writes](conditional-writes.md) |
 | A record that patches had grown past 1 MiB could be exported but not imported | an outside check | The import cuts it into a put and patches. Nulls go in the put, since a patch would remove them. |
 | A restored depot that was served without peers was dialled by the others, which replayed the mistake that it was to undo | an outside check | `--isolated`. It keeps its peers and fails to reach them, because a depot with none would call its old data `current`. |
-| `Origin` was compared only with `Host`, so DNS rebinding let any web page into a replica without tokens | an outside check | `Host` must be a name that no stranger controls. Checking only requests with an `Origin` would not do: a page's reads of its own site carry none. |
+| `WritePreparer` was compared only with `Host`, so DNS rebinding let any web page into a replica without tokens | an outside check | `Host` must be a name that no stranger controls. Checking only requests with an `WritePreparer` would not do: a page's reads of its own site carry none. |
 | A clone that was current released the lease of its twin, which has the same name, at every tick. The twin's snapshot was cut off again and again, for as long as writes went on. | the store's simulation: seed 30 at 3c1fb53 | A stream releases a lease once, as it catches up. |
 | Only a client's write made derived data give way, so an index could keep a full disk from ever catching up | an attack on the new index | A replica whose peers' writes wait for room asks for it every second. |
 | A conditional write of many records queued behind long reads while it held memory for bodies, and plain PUTs waited 43 s | the same attack | Such writes have a limit and a queue of their own. No test holds this, since it would have to be timed. |

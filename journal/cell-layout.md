@@ -38,6 +38,6 @@ layout that no shape hurts. The merge rules exist once, and a snapshot of 100 mi
   already a right answer, and only then tries to reduce them.
 - **One row is not one read until it is compacted.** During a catch-up the hottest defect has entries in about 80 runs and
   a dozen files, and reading it took 4 to 8 ms at the median and 30 to 50 at p99. We blamed parsing, and two faster
-  parsers gained little. `HotRecords` keeps the last state of such records and merges in only newer runs: 0.7 and 17 ms.
+  parsers gained little. `HotRecordCache` keeps the last state of such records and merges in only newer runs: 0.7 and 17 ms.
   The first read after a pause still pays in full.
 - We depend on two structs of the C API being thin wrappers. Any test of the store fails at once if an upgrade changes that.

@@ -16,7 +16,7 @@ A restored disk makes a fork, which shows as a second head until the writer's ne
 its first write, so a restart without writes costs nothing. The opening travels in the block with tick 1 and takes no tick
 of its own, so tags count only clients' writes.
 
-**Comparing maps** needs the ancestors, and expanding all of them would cost 2.4 million steps a verdict. `Coverage`
+**Comparing maps** needs the ancestors, and expanding all of them would cost 2.4 million steps a verdict. `CausalContext`
 expands one writer, only when asked about a clock that is not a head, and only down to that clock's depth. A property test
 holds it against plain sets of tags over random histories with forks.
 

@@ -35,7 +35,7 @@ kept for twice the retention.
 **Our wrong guess: that late means broken.** In a storm of 240 replicas on saturated hosts, a depot that was only short of CPU
 fell 2 s behind. Others grafted onto it, it fetched the same 1.3 million writes from three sources, and it gave or got some 25
 verdicts in 45 s; one depot stayed 40 s behind. The repair was feeding the overload. Now a link is grafted only when *none* of
-what it announced has arrived for a second (`Debt`), or after 15 s, and a stream that falls far behind takes the turn, so that no
+what it announced has arrived for a second (`StallDetector`), or after 15 s, and a stream that falls far behind takes the turn, so that no
 second stream fetches its backlog.
 
 **A heartbeat does not bypass TCP.** It is outside our window, but not ahead of a block that is already being sent. On a link

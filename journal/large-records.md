@@ -23,7 +23,7 @@ Only the last of these was built. The others were rejected on paper.
   `BlobCompactor` rewrites a record's blobs on a thread of its own when that frees half, or merges blobs of like size.
 - **A row can also grow by small operands**, which no flush sees. So a flush reads one row for every 512 KB that it writes, picked at random in proportion to
   bytes, and makes it whole. That needs no state and survives restarts. A hook in the merge operator would have needed both a queue and a rule for when it is full.
-- **In memory**, a record with over 512 KB of entries is never copied together. `FieldSweep` goes through the entries and keeps the lowest names that fit a window
+- **In memory**, a record with over 512 KB of entries is never copied together. `SortedFieldScan` goes through the entries and keeps the lowest names that fit a window
   (a 160th of the heap), with the *places* of their values. So 1,200 fields of 1 MiB take one pass that fetches no value, and a delete hides them all unread.
 - **A `keep` write** indexes only the fields that its commit names. A batch's records are looked up one at a time, and dropped again.
 - **A put no longer spares an older claim** that the record exists, if that would make it list over 256 fields. If it must spare a conflict, and the list outgrows a block,

@@ -3,7 +3,7 @@
 A record must be a function of the set of writes held, whether they came by delta or by snapshot, and applying a remote
 write must read nothing. So the origin does the one look-up: it finds the values that its write replaces, and the write
 names them. Every write then becomes a *version* and some *removals* ([format](../docs/formats.md)), a state is any string
-of those, and `Reducer` drops a value if a newer `latest` write hides it, its own clock has set the field again, or a
+of those, and `EntryReducer` drops a value if a newer `latest` write hides it, its own clock has set the field again, or a
 removal reaches it. Whatever does away with a value stays, or gives way to something that would also have done so, which
 is why any part of a record can be reduced alone: in a fold, in a compaction, or in a read.
 
@@ -36,7 +36,7 @@ removal by the wrong tag, and using a hot record's kept state after the disk had
 
 The model found no wrong answer, and could not find our worst mistake. The origin reduced the whole record again for
 each edit, so one batch that added 10,000 fields to a record held up all writes for 16 s. It now keeps an index by field
-for the length of a batch (`Standing`), and that batch takes 0.2 s.
+for the length of a batch (`LiveValueIndex`), and that batch takes 0.2 s.
 
 [large-records.md](large-records.md) tells how the same rules merge a record that does not fit in memory.
 

@@ -38,7 +38,7 @@ A second engineer attacked the written design against the code, before it was bu
 
 | finding | what we did |
 |---|---|
-| A fetcher on a slow radio always has a backlog, so its followers would wait for it for ever. | One child at a time tries its own link (`LinkTrial`). |
+| A fetcher on a slow radio always has a backlog, so its followers would wait for it for ever. | One child at a time tries its own link (`OwnLinkTrial`). |
 | A child with one write that its parent lacks would wait for the parent's turn, for the whole of its backlog, and its own writes with it. | Neighbours' streams take no turn. At the depot, an upload needs one only for a large backlog that another depot holds. |
 | The depot would graft a follower's standby link after a second, which starts both directions. | It never grafts a follower. |
 | The depot could decide on compacting before the followers had attached. | It decides after 1.5 s at the soonest. A train that began a compacted transfer on a link under 15 s old gives it up for a neighbour's delta. |

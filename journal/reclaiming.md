@@ -70,7 +70,7 @@ On disk it is a sawtooth between 3.7 and 9 MB with no trend. The lineage is not 
 The target was 10 ms, and **the last run showed a fault**. Its depot had finished sweeping, but 16 MB of files were left, and each poll spent its time in one RocksDB seek.
 We guessed that the markers of deleted rows had reached the last level, and that the compaction was not forced to rewrite that. The guess was half right. RocksDB keeps every deleted row, and its marker, for
 the sake of any snapshot that is older than the deletion, so a poll that was still running when the compaction began was enough. We had also told RocksDB never to rewrite the last level by itself.
-`ReclaimTest` now does this on purpose: one open view left 291 KB of files after 20,000 deleted rows. A `PlannedCompaction` waits for older readers and includes the last level, which leaves under 20 KB.
+`ReclaimTest` now does this on purpose: one open view left 291 KB of files after 20,000 deleted rows. A `RangeCompaction` waits for older readers and includes the last level, which leaves under 20 KB.
 The run of 100 million has not been repeated since.
 
 ## What went wrong

@@ -21,7 +21,7 @@ why one old missing write does not cost the hours of log after it.
 
 **One loop for catch-up and live.** Qdrant lost writes, and then repeated them, at the handover from delta to live stream.
 We have no handover. The price is that the live path must be as cheap as the bulk path, which led to the shared beat
-(`Feed`).
+(`LiveBroadcast`).
 
 **The verdict and the lease are one step** because truncation is decided on the same thread, in memory; only the deleting
 of files happens elsewhere. No lock was needed.

@@ -68,7 +68,7 @@ The first mend broke an older test: a replica on a full disk could no longer rep
 For a while the long form still failed on three of five fresh seeds, in two ways. Neither gave a wrong answer.
 
 *One batch that adds over a million fields to one record* ended a 256 MB depot (`--seed 642342267966 --load 30`). It took some 220 bytes a field on its way to the log,
-two thirds of that in `Standing`. We had meant to pack the request's fields, and to teach `Standing` to forget. Neither was needed. Such a batch is now taken in parts
+two thirds of that in `LiveValueIndex`. We had meant to pack the request's fields, and to teach `LiveValueIndex` to forget. Neither was needed. Such a batch is now taken in parts
 of 65,536 fields, and each part meets the parts before it as a large record, which the code could already read. The merge model checks this path with parts of one or two fields.
 
 *A crowd reading a record of 1.5 million fields* waited more than two minutes (`--seed 642342267967 --load 30`). This took two attempts.

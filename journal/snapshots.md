@@ -18,8 +18,8 @@ Bytes are exact, and all from one store.
 
 We suspected the flush that opens a lasting view, the store's low priority, and the heap. A flight recording showed the commit
 lane and the loop waiting for the **lineage's monitor** instead, for up to 136 ms at a time. To find that a write is *not* held,
-`Coverage` must ask the lineage whether its clock has a successor. So twenty threads of low priority took that lock for every entry
-that they sent, and were often descheduled holding it. `Horizon` asks once for each clock. With one of those for each range of
+`CausalContext` must ask the lineage whether its clock has a successor. So twenty threads of low priority took that lock for every entry
+that they sent, and were often descheduled holding it. `CachedCausalContext` asks once for each clock. With one of those for each range of
 keys there were still 347 waits of over 10 ms, against 962; with one for each thread, 2 to 7.
 
 Two smaller causes were behind it:

@@ -70,7 +70,7 @@ class LinkTest extends Script {
     }
 
     @RepeatedTest(1)
-    void aTrainKeepsUpWhenMoreIsWrittenThanFitsInABeat() {
+    void aTrainKeepsUpWhenMoreIsWrittenThanFitsInABatch() {
         fleet.tune(new SyncTuning(1_000, 100, 500, 0, 8, 2, 45_000, 0));
         Machine depot = fleet.addDepot("depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");

@@ -13,7 +13,7 @@ import tideline.record.block.Block;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
 
-/** A depot's beats. That no reordering shows an effect before its cause is checked beneath every test, at every step. */
+/** A depot's batches. That no reordering shows an effect before its cause is checked beneath every test, at every step. */
 class LiveStreamTest extends Script {
     @RepeatedTest(1)
     void aTrainIsNeverSentItsOwnWritesInABlockWithTheFleets() {
@@ -30,7 +30,7 @@ class LiveStreamTest extends Script {
         });
         writeEvery(ofMillis(190));
 
-        for (int beat = 0; beat < 5; beat++) {
+        for (int batch = 0; batch < 5; batch++) {
             fleet.clients().write(depot, 250);
             fleet.runFor(ofMillis(200));
         }
@@ -61,7 +61,7 @@ class LiveStreamTest extends Script {
         }
     }
 
-    /** It brings a write from its last depot, and its own next write, in the same beat, depends on that. */
+    /** It brings a write from its last depot, and its own next write, in the same batch, depends on that. */
     @RepeatedTest(10)
     void theWritesOfATrainThatHasJustChangedDepotStayBehindTheirCauses() {
         fleet.tune(new SyncTuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));

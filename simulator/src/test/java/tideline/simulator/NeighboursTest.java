@@ -142,9 +142,9 @@ class NeighboursTest extends Yard {
         finish();
     }
 
-    /** The fetcher's write depends on its neighbour's, and the two reach the depot within one beat. */
+    /** The fetcher's write depends on its neighbour's, and the two reach the depot within one batch. */
     @RepeatedTest(10)
-    void aFetchersWritesStayBehindTheirCausesInTheDepotsBeat() {
+    void aFetchersWritesStayBehindTheirCausesInTheDepotsBatch() {
         fleet.tune(new SyncTuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
         depot = addDepotWithWitness();
         List<Machine> trains = addYard(2, "depot-1");

@@ -15,7 +15,7 @@ final class IndexFeed implements StoreListener {
 
     private final Runnable wake;
     private final AtomicBoolean definitionsChanged = new AtomicBoolean();
-    private volatile List<IndexMaintainer> keepers = List.of();
+    private volatile List<IndexMaintainer> maintainers = List.of();
     private volatile Runnable awaitQueuedQueries = () -> {};
     private volatile boolean isStagingInstalled;
 
@@ -25,7 +25,7 @@ final class IndexFeed implements StoreListener {
 
     /** A step that is under way may miss them. */
     void feedOnly(Collection<IndexMaintainer> wanted) {
-        keepers = List.copyOf(wanted);
+        maintainers = List.copyOf(wanted);
     }
 
     void yieldTo(Runnable queuedQueries) {
@@ -39,8 +39,8 @@ final class IndexFeed implements StoreListener {
 
     @Override
     public void beforeWrites(Step step, List<SortedRun> runs) {
-        for (IndexMaintainer keeper : keepers) {
-            keeper.index().changes().offerWrites(step, runs);
+        for (IndexMaintainer maintainer : maintainers) {
+            maintainer.index().changes().offerWrites(step, runs);
         }
     }
 
@@ -50,16 +50,16 @@ final class IndexFeed implements StoreListener {
         if (hasWork) {
             definitionsChanged.set(true);
         }
-        for (IndexMaintainer keeper : keepers) {
+        for (IndexMaintainer maintainer : maintainers) {
             if (areRemote) {
-                keeper.keepUpWithBacklog();
+                maintainer.keepUpWithBacklog();
             }
-            hasWork |= keeper.hasWork();
+            hasWork |= maintainer.hasWork();
         }
         if (hasWork) {
             wake.run();
         }
-        if (areRemote && keepers.stream().anyMatch(IndexMaintainer::isQueriedInBacklog)) {
+        if (areRemote && maintainers.stream().anyMatch(IndexMaintainer::isQueriedInBacklog)) {
             awaitQueuedQueries.run();
         }
     }
@@ -67,7 +67,7 @@ final class IndexFeed implements StoreListener {
     @Override
     public void beginStaging(int threads) {
         isStagingInstalled = false;
-        keepers.forEach(keeper -> keeper.beginStaging(threads));
+        maintainers.forEach(maintainer -> maintainer.beginStaging(threads));
     }
 
     @Override
@@ -83,13 +83,15 @@ final class IndexFeed implements StoreListener {
     @Override
     public void beforeInstall(Step step) {
         isStagingInstalled = true;
-        keepers.forEach(keeper ->
-                keeper.index().changes().offerInstall(step, keeper.index().staged()));
+        maintainers.forEach(maintainer -> maintainer
+                .index()
+                .changes()
+                .offerInstall(step, maintainer.index().staged()));
     }
 
     @Override
     public void afterInstall() {
-        keepers.forEach(IndexMaintainer::noteInstall);
+        maintainers.forEach(IndexMaintainer::noteInstall);
         definitionsChanged.set(true);
         wake.run();
     }
@@ -102,6 +104,8 @@ final class IndexFeed implements StoreListener {
     }
 
     private Stream<StagedIndex> staged() {
-        return keepers.stream().map(keeper -> keeper.index().staged()).filter(Objects::nonNull);
+        return maintainers.stream()
+                .map(maintainer -> maintainer.index().staged())
+                .filter(Objects::nonNull);
     }
 }

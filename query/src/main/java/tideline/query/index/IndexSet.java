@@ -54,7 +54,7 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
     private volatile List<IndexDefinition> definitions = List.of();
 
     /** By the name of its folder. */
-    private volatile Map<String, IndexMaintainer> keepers = Map.of();
+    private volatile Map<String, IndexMaintainer> maintainers = Map.of();
 
     private volatile boolean areConflictsWanted;
     private volatile boolean closed;
@@ -75,8 +75,8 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
         feed = new IndexFeed(task::request);
         areConflictsWanted = Files.exists(folder.resolve(CONFLICTS));
         refresh();
-        deleteFoldersOtherThan(keepers.keySet());
-        keepers.values().forEach(keeper -> keeper.resume(lineage));
+        deleteFoldersOtherThan(maintainers.keySet());
+        maintainers.values().forEach(maintainer -> maintainer.resume(lineage));
         task.request();
     }
 
@@ -86,16 +86,16 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
 
     /** Null if it is no longer defined, or needs no files. */
     @Nullable
-    IndexMaintainer keeperOf(IndexDefinition definition) {
-        return keepers.get(definition.folderName());
+    IndexMaintainer maintainerOf(IndexDefinition definition) {
+        return maintainers.get(definition.folderName());
     }
 
     /** Starts the index of conflicts if need be. */
     IndexMaintainer conflicts() {
         while (true) {
-            if (keepers.get(CONFLICTS) instanceof IndexMaintainer keeper) {
-                keeper.noteWanted();
-                return keeper;
+            if (maintainers.get(CONFLICTS) instanceof IndexMaintainer maintainer) {
+                maintainer.noteWanted();
+                return maintainer;
             }
             areConflictsWanted = true;
             refresh();
@@ -141,7 +141,7 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
     @Override
     public boolean giveWay() {
         boolean anyHeld = space.diskBytes() > 0;
-        keepers.values().forEach(IndexMaintainer::giveWay);
+        maintainers.values().forEach(IndexMaintainer::giveWay);
         return anyHeld;
     }
 
@@ -152,34 +152,34 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
         task.close();
         workers.close();
         dropped.forEach(IndexMaintainer::discard);
-        keepers.values().forEach(IndexMaintainer::close);
+        maintainers.values().forEach(IndexMaintainer::close);
         store.listen(StoreListener.NONE);
         joiners.close();
     }
 
     private void keepOnly(Map<String, Indexer> wanted) {
-        Map<String, IndexMaintainer> before = keepers;
+        Map<String, IndexMaintainer> before = maintainers;
         Map<String, IndexMaintainer> after = new LinkedHashMap<>();
-        wanted.forEach((name, indexer) ->
-                after.put(name, before.get(name) instanceof IndexMaintainer kept ? kept : newKeeper(name, indexer)));
+        wanted.forEach((name, indexer) -> after.put(
+                name, before.get(name) instanceof IndexMaintainer kept ? kept : newMaintainer(name, indexer)));
         List<IndexMaintainer> unwanted = before.values().stream()
-                .filter(keeper -> !after.containsValue(keeper))
+                .filter(maintainer -> !after.containsValue(maintainer))
                 .toList();
-        unwanted.forEach(keeper -> keeper.index().retire());
+        unwanted.forEach(maintainer -> maintainer.index().retire());
         feed.feedOnly(after.values());
         // This waits for any step that has missed the new indexes. Only then may they be built, from views that show
         // it.
         store.listen(feed);
         try (View view = store.view()) {
             after.values().stream()
-                    .filter(keeper -> !before.containsValue(keeper))
-                    .forEach(keeper -> keeper.index().changes().noteUnseenWrites(view.highestStamp()));
+                    .filter(maintainer -> !before.containsValue(maintainer))
+                    .forEach(maintainer -> maintainer.index().changes().noteUnseenWrites(view.highestStamp()));
         }
-        keepers = after;
+        maintainers = after;
         dropped.addAll(unwanted);
     }
 
-    private IndexMaintainer newKeeper(String name, Indexer indexer) {
+    private IndexMaintainer newMaintainer(String name, Indexer indexer) {
         var segments = space.open(folder.resolve(name), host.random().nextLong());
         return new IndexMaintainer(
                 new SecondaryIndex(indexer, segments, space, lineage, host, joiners), space, store, log, host);
@@ -187,17 +187,17 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
 
     private void work() {
         for (boolean hasMore = true; hasMore && !closed; ) {
-            boolean areConflictsUnused = keepers.get(CONFLICTS) instanceof IndexMaintainer conflicts
+            boolean areConflictsUnused = maintainers.get(CONFLICTS) instanceof IndexMaintainer conflicts
                     && conflicts.unwantedNanos() > CONFLICTS_KEPT_NANOS;
             areConflictsWanted &= !areConflictsUnused;
             if (areConflictsUnused) {
                 refresh();
             }
             refreshIfChanged();
-            for (IndexMaintainer keeper = dropped.poll(); keeper != null; keeper = dropped.poll()) {
-                keeper.discard();
+            for (IndexMaintainer maintainer = dropped.poll(); maintainer != null; maintainer = dropped.poll()) {
+                maintainer.discard();
             }
-            List<IndexMaintainer> all = List.copyOf(keepers.values());
+            List<IndexMaintainer> all = List.copyOf(maintainers.values());
             boolean isAnyBusy = workers.map(all, IndexMaintainer::step).contains(true);
             hasMore = buildSliceOfOne(all) || isAnyBusy;
         }
@@ -206,12 +206,13 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
     /** A build would take cores from a catch-up, so during one it goes on only for a query that waits. */
     private boolean buildSliceOfOne(List<IndexMaintainer> all) {
         Optional<IndexMaintainer> next = all.stream()
-                .filter(keeper -> !keeper.index().state().isBuilt() && !keeper.isPaused())
-                .filter(keeper -> !store.isTakingBacklog() || keeper.isLatelyWanted())
+                .filter(maintainer -> !maintainer.index().state().isBuilt() && !maintainer.isPaused())
+                .filter(maintainer -> !store.isTakingBacklog() || maintainer.isLatelyWanted())
                 .min(Comparator.comparingLong(IndexMaintainer::unwantedNanos));
         // A slice's worth of heavy writes would overflow the queues, were they left unsifted.
-        Runnable sift = () -> all.forEach(keeper -> keeper.index().changes().sift());
-        next.ifPresent(keeper -> keeper.buildSlice(builder, sift));
+        Runnable sift =
+                () -> all.forEach(maintainer -> maintainer.index().changes().sift());
+        next.ifPresent(maintainer -> maintainer.buildSlice(builder, sift));
         return next.isPresent();
     }
 

@@ -14,17 +14,17 @@ public record IndexStatus(IndexDefinition definition, Phase phase, long records,
         PAUSED
     }
 
-    /** @param keeper null for an index of the id alone, which needs no files */
-    static IndexStatus of(IndexDefinition definition, @Nullable IndexMaintainer keeper) {
-        if (keeper == null) {
+    /** @param maintainer null for an index of the id alone, which needs no files */
+    static IndexStatus of(IndexDefinition definition, @Nullable IndexMaintainer maintainer) {
+        if (maintainer == null) {
             return new IndexStatus(definition, Phase.READY, 0, 0);
         }
-        IndexState state = keeper.index().state();
-        Phase phase = state.isBuilt() ? Phase.READY : keeper.isPaused() ? Phase.PAUSED : Phase.BUILDING;
+        IndexState state = maintainer.index().state();
+        Phase phase = state.isBuilt() ? Phase.READY : maintainer.isPaused() ? Phase.PAUSED : Phase.BUILDING;
         return new IndexStatus(
                 definition,
                 phase,
                 state.levels().liveRows(),
-                keeper.index().changes().rows());
+                maintainer.index().changes().rows());
     }
 }

@@ -63,7 +63,7 @@ public final class QueryEngine implements AutoCloseable {
         indexes.refresh();
         indexes.wake();
         return indexes.definitions().stream()
-                .map(definition -> IndexStatus.of(definition, indexes.keeperOf(definition)))
+                .map(definition -> IndexStatus.of(definition, indexes.maintainerOf(definition)))
                 .toList();
     }
 
@@ -72,7 +72,7 @@ public final class QueryEngine implements AutoCloseable {
         indexes.refreshIfChanged();
         return new WantedIndexes(
                 plans(query).stream()
-                        .map(plan -> indexes.keeperOf(plan.index()))
+                        .map(plan -> indexes.maintainerOf(plan.index()))
                         .filter(Objects::nonNull)
                         .toList(),
                 indexes::wake);
@@ -87,13 +87,13 @@ public final class QueryEngine implements AutoCloseable {
             throws E {
         boolean isBuilding = false;
         for (IndexPlan plan : plans(query)) {
-            if (indexes.keeperOf(plan.index()) instanceof IndexMaintainer keeper) {
+            if (indexes.maintainerOf(plan.index()) instanceof IndexMaintainer maintainer) {
                 BiFunction<SegmentLevels, View, T> find = (levels, view) -> searching.apply(
                         new QueryExecutor(query, view, new IndexScan(query, plan, levels, view, views), views));
-                if (tryIndex(keeper, plan.index().name(), find, views, output)) {
+                if (tryIndex(maintainer, plan.index().name(), find, views, output)) {
                     return;
                 }
-                isBuilding |= !keeper.isPaused();
+                isBuilding |= !maintainer.isPaused();
             }
         }
         if (isBuilding && ifBuilding == IfBuilding.REFUSE) {
@@ -127,17 +127,17 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Returns false, having written nothing, if the index is unbuilt or fails. */
     private <T, E extends Exception> boolean tryIndex(
-            IndexMaintainer keeper,
+            IndexMaintainer maintainer,
             @Nullable String name,
             BiFunction<SegmentLevels, View, T> find,
             ViewSource views,
             Output<T, E> output)
             throws E {
-        keeper.noteWanted();
-        if (!keeper.index().state().isBuilt()) {
+        maintainer.noteWanted();
+        if (!maintainer.index().state().isBuilt()) {
             return false;
         }
-        try (IndexedView now = keeper.index().read(views::open)) {
+        try (IndexedView now = maintainer.index().read(views::open)) {
             if (!now.index().isBuilt()) {
                 return false;
             }
@@ -147,7 +147,7 @@ public final class QueryEngine implements AutoCloseable {
             output.write(new Result<>(found, name), view);
             return true;
         } catch (IndexFailure failure) {
-            keeper.fail(failure);
+            maintainer.fail(failure);
             return false;
         } finally {
             // There is a new level to merge, or an index to build.

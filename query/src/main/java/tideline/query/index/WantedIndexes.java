@@ -12,19 +12,21 @@ import java.util.function.BooleanSupplier;
 public final class WantedIndexes {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private final List<IndexMaintainer> keepers;
+    private final List<IndexMaintainer> maintainers;
     private final Runnable wakeBuilder;
 
-    WantedIndexes(List<IndexMaintainer> keepers, Runnable wakeBuilder) {
-        this.keepers = keepers;
+    WantedIndexes(List<IndexMaintainer> maintainers, Runnable wakeBuilder) {
+        this.maintainers = maintainers;
         this.wakeBuilder = wakeBuilder;
     }
 
     /** Until one of them is built, or none is being built. */
     public void await(BooleanSupplier isStillWanted) {
-        while (keepers.stream().noneMatch(keeper -> keeper.index().state().isBuilt()) && isStillWanted.getAsBoolean()) {
-            IndexMaintainer best = keepers.stream()
-                    .filter(keeper -> !keeper.isPaused())
+        while (maintainers.stream()
+                        .noneMatch(maintainer -> maintainer.index().state().isBuilt())
+                && isStillWanted.getAsBoolean()) {
+            IndexMaintainer best = maintainers.stream()
+                    .filter(maintainer -> !maintainer.isPaused())
                     .findFirst()
                     .orElse(null);
             if (best == null) {

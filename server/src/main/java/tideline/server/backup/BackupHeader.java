@@ -9,10 +9,10 @@ import tideline.log.UnknownFormatException;
 /**
  * What a backup is of.
  *
- * @param memo the replica's memo file, which names its fleet; or empty
+ * @param metadata the replica's metadata file, which names its fleet; or empty
  * @param map exactly the writes that it holds
  */
-public record BackupHeader(String replica, long takenMillis, byte[] memo, ClockMap map) {
+public record BackupHeader(String replica, long takenMillis, byte[] metadata, ClockMap map) {
     private static final int VERSION = 2;
 
     byte[] toBytes() {
@@ -20,7 +20,7 @@ public record BackupHeader(String replica, long takenMillis, byte[] memo, ClockM
                 .oneByte(VERSION)
                 .string(replica)
                 .signedLong(takenMillis)
-                .sized(memo);
+                .sized(metadata);
         map.writeTo(out);
         return out.toBytes();
     }

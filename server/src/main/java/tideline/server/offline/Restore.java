@@ -46,7 +46,7 @@ public final class Restore {
     private static void install(BackupReader backup, DataFolder folder) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
-        if (ReplicaMetadata.parse(backup.header().memo()) instanceof ReplicaMetadata metadata) {
+        if (ReplicaMetadata.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
             metadata.forNewLog().save(disk);
         }
         try (Log log = Log.open(disk, lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));

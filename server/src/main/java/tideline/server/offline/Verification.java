@@ -36,7 +36,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         if (log != null && store != null) {
             compare(log.extent().oldest(), store.map(), lineage, problems);
         }
-        if (disk.readAll(ReplicaMetadata.FILE) instanceof byte[] memo && ReplicaMetadata.parse(memo) == null) {
+        if (disk.readAll(ReplicaMetadata.FILE) instanceof byte[] metadata && ReplicaMetadata.parse(metadata) == null) {
             problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
         if (!folder.quarantine().logs().stream().allMatch(SalvagedLog::isSpent)) {

@@ -24,7 +24,7 @@ import tideline.store.row.RowKeys;
 import tideline.store.row.SortedRun;
 import tideline.store.snapshot.RowSource;
 
-/** Reads the disk and the runs on the heap as one. Owns a share of the disk's edition. */
+/** Reads the disk and the runs on the heap as one. Owns a share of the disk view. */
 public final class StoreView implements RowSource, LiveValueCache.Records {
     private final StoreState contents;
     private final DiskView disk;

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import tideline.record.merge.EntrySource;
 import tideline.store.api.StoreDamagedException;
 
-/** Reads a blob a chunk at a time, for as long as somebody retains the edition. */
+/** Reads a blob a chunk at a time, for as long as somebody retains the disk view. */
 final class Blob implements EntrySource {
     private final DiskView diskView;
     private final byte[] recordKey;

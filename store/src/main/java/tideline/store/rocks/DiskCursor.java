@@ -9,7 +9,7 @@ import tideline.store.row.OperandList;
 import tideline.store.row.RowCursor;
 import tideline.store.row.RowKeys;
 
-/** Walks an {@link DiskView}'s rows, whose entries are not necessarily reduced. */
+/** Walks a {@link DiskView}'s rows, whose entries are not necessarily reduced. */
 public final class DiskCursor extends RowCursor implements AutoCloseable {
     private final DiskView diskView;
     private final RocksIterator iterator;

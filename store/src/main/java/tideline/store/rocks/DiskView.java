@@ -88,7 +88,7 @@ public final class DiskView {
         return new DiskCursor(this, db.newIterator(scans), from);
     }
 
-    /** Checks for itself that the edition is still there, since a large record may outlive its view by mistake. */
+    /** Checks for itself that the disk view is still there, since a large record may outlive its view by mistake. */
     byte @Nullable [] chunk(byte[] key) {
         refCounted.retain();
         try {

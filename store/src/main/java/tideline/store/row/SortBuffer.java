@@ -6,7 +6,7 @@ import tideline.record.merge.Entries;
 
 /**
  * Rows in any order, to be sorted and merged into a {@link SortedRun}. Memory is slow next to all else that happens here, so
- * the keys are kept apart, where sorting finds them in the cache, and a pile can be used again.
+ * the keys are kept apart, where sorting finds them in the cache, and a buffer can be used again.
  */
 final class SortBuffer {
     private final ByteWriter keys = new ByteWriter();
@@ -42,7 +42,7 @@ final class SortBuffer {
         return keys.buffer().length + states.buffer().length + joined.buffer().length;
     }
 
-    /** Leaves the pile empty. */
+    /** Leaves the buffer empty. */
     SortedRun fold() {
         keyStarts[size] = keys.size();
         stateStarts[size] = states.size();

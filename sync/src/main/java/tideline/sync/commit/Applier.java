@@ -25,7 +25,7 @@ public final class Applier {
     /** Each batch earns a rest in which the next can gather. Below 10,000 writes a second the rests die away. */
     private static final long WRITES_TO_A_MILLI_OF_REST = 10;
 
-    /** Under a feed's beat, so that a train shows each beat as it comes. */
+    /** Under the live broadcast's interval, so that a train shows each batch as it comes. */
     private static final long MOST_REST_MILLIS = 150;
 
     /** One block, since a small message of blocks that compress well can be gigabytes once decoded. */

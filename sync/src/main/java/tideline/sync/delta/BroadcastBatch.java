@@ -15,9 +15,9 @@ import tideline.record.block.Blocks;
 /**
  * A stretch of a depot's log, packed once for all its trains.
  *
- * <p>Most beats hold a few writes of each of those trains, which must not be logged there twice, and cutting one write
+ * <p>Most batches hold a few writes of each of those trains, which must not be logged there twice, and cutting one write
  * out of a block means packing all the others again. So the trains' uploads are moved to the front, into blocks that
- * their author can skip or cheaply cut, and the bulk of the beat suits every train as it is.
+ * their author can skip or cheaply cut, and the bulk of the batch suits every train as it is.
  *
  * @param next the log's position after it
  * @param newest the log's map at that position, if it is known

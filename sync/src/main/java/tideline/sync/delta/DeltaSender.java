@@ -120,7 +120,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         peerWrites.notePeerHolds(news);
     }
 
-    /** The log has grown by writes that need not go back, unless a feed that is shared by all trains echoes them. */
+    /** The log has grown by writes that need not go back, unless a broadcast that is shared by all trains echoes them. */
     public void noteLoggedFromPeer(long writes) {
         loggedFromPeer += followsBroadcast ? 0 : writes;
     }
@@ -245,7 +245,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private boolean sendBroadcast() {
         if (!(followsBroadcast
                 && isLoggedByPeer
-                && broadcast.beatFor(frontier, position) instanceof BroadcastBatch batch)) {
+                && broadcast.batchFor(frontier, position) instanceof BroadcastBatch batch)) {
             return false;
         }
         position = batch.next();
@@ -276,15 +276,15 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                         });
     }
 
-    /** The feed's beats if it has this stretch, and otherwise a read of the log, for a lane to run. */
+    /** The broadcast's batches if it has this stretch, and otherwise a read of the log, for a lane to run. */
     private Supplier<LogRead> stretchUpTo(long end, CausalContext held) {
         long from = position;
         OptionalLong cutEnd = peer.cutMessageEndAfter(from);
         long stop = Math.min(end, cutEnd.orElse(end));
-        if (followsBroadcast && broadcast.beatsBetween(from, stop) instanceof LogRead.Found beats) {
-            return () -> beats;
+        if (followsBroadcast && broadcast.batchesBetween(from, stop) instanceof LogRead.Found batches) {
+            return () -> batches;
         }
-        long limit = followsBroadcast ? Math.min(stop, broadcast.nextBeat(from)) : stop;
+        long limit = followsBroadcast ? Math.min(stop, broadcast.nextBatch(from)) : stop;
         int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes();
         return () -> env.log().read(from, limit, held, bytes);
     }

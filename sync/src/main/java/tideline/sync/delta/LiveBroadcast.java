@@ -18,15 +18,15 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
 /**
- * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so on each beat they
- * are joined, once, and every train is sent the same bytes. The beats are kept for about as long as it takes the log to
+ * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so five times a second they
+ * are joined, once, and every train is sent the same bytes. The batches are kept for about as long as it takes the log to
  * repack that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
  */
 public final class LiveBroadcast {
     /** Long enough for blocks that fit a 5 Mbit/s link at the full rate, and short of a second's staleness. */
-    private static final long BEAT_MILLIS = 200;
+    private static final long INTERVAL_MILLIS = 200;
 
-    private static final int MOST_BEATS = 256;
+    private static final int MOST_BATCHES = 256;
 
     /**
      * So many times more are kept while a live stream that has fallen behind still needs them. From the log, each such
@@ -51,7 +51,7 @@ public final class LiveBroadcast {
     private final List<Follower> followers = new ArrayList<>();
 
     /** By the position at which each starts. There are gaps where the log grew too fast to be followed. */
-    private final NavigableMap<Long, BroadcastBatch> beats = new TreeMap<>();
+    private final NavigableMap<Long, BroadcastBatch> batches = new TreeMap<>();
 
     private long keptBytes;
     private long end;
@@ -63,7 +63,7 @@ public final class LiveBroadcast {
         this.env = env;
     }
 
-    /** Beats, if there is news and the last beat was long enough ago. */
+    /** Makes a batch, if there is news and the last was long enough ago. */
     public void advance() {
         long from = end;
         LogExtent log = env.log().extent();
@@ -77,8 +77,8 @@ public final class LiveBroadcast {
             end = to;
             return;
         }
-        restUntilMillis = env.nowMillis() + BEAT_MILLIS;
-        env.loop().schedule(BEAT_MILLIS, env::changed);
+        restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
+        env.loop().schedule(INTERVAL_MILLIS, env::changed);
         joining = true;
         List<Tag> independent = followers.stream()
                 .map(follower -> follower.independentFrom(from))
@@ -92,7 +92,7 @@ public final class LiveBroadcast {
                 keep(from, joined.batch());
             }
             if (end < to) {
-                // A full beat gains nothing by waiting, and resting would cap what every train is sent.
+                // A full batch gains nothing by waiting, and resting would cap what every train is sent.
                 restUntilMillis = Long.MIN_VALUE;
             }
             env.changed();
@@ -112,30 +112,32 @@ public final class LiveBroadcast {
         return followers.size() > env.tuning().exactStreams();
     }
 
-    /** The beat at a position, as one train needs it. Null if only a look at that train's map can tell what it needs. */
+    /** The batch at a position, as one train needs it. Null if only a look at that train's map can tell what it needs. */
     @Nullable
-    BroadcastBatch beatFor(PeerFrontier train, long position) {
-        BroadcastBatch batch = beats.get(position);
+    BroadcastBatch batchFor(PeerFrontier train, long position) {
+        BroadcastBatch batch = batches.get(position);
         return batch != null && batch.newest() != null && train.isAtOrBefore(position)
                 ? batch.without(train.uploaded(), allowsEcho())
                 : null;
     }
 
-    /** Followers read no further than this, which keeps them in step with the beats. */
+    /** Followers read no further than this, which keeps them in step with the batches. */
     long end() {
         return end;
     }
 
-    /** A message's worth of beats, from the one that holds a position. Null if none does. */
-    LogRead.@Nullable Found beatsBetween(long position, long limit) {
-        Map.Entry<Long, BroadcastBatch> first = beats.floorEntry(position);
+    /** A message's worth of batches, from the one that holds a position. Null if none does. */
+    LogRead.@Nullable Found batchesBetween(long position, long limit) {
+        Map.Entry<Long, BroadcastBatch> first = batches.floorEntry(position);
         if (first == null || first.getValue().next() <= position) {
             return null;
         }
         List<Block> blocks = new ArrayList<>();
         long next = first.getKey();
         for (long bytes = 0;
-                bytes < env.tuning().readBytes() && next < limit && beats.get(next) instanceof BroadcastBatch batch; ) {
+                bytes < env.tuning().readBytes()
+                        && next < limit
+                        && batches.get(next) instanceof BroadcastBatch batch; ) {
             blocks.addAll(batch.blocks());
             bytes += batch.sizeBytes();
             next = batch.next();
@@ -143,24 +145,24 @@ public final class LiveBroadcast {
         return new LogRead.Found(blocks, next);
     }
 
-    /** Where the first beat after a position starts, or else the end. */
-    long nextBeat(long position) {
-        return Objects.requireNonNullElse(beats.higherKey(position), end);
+    /** Where the first batch after a position starts, or else the end. */
+    long nextBatch(long position) {
+        return Objects.requireNonNullElse(batches.higherKey(position), end);
     }
 
     private void keep(long from, BroadcastBatch batch) {
-        beats.put(from, batch);
+        batches.put(from, batch);
         keptBytes += batch.sizeBytes();
         while (hasTooMany(1)
                 && (hasTooMany(MORE_FOR_LAGGARDS)
-                        || !isNeeded(beats.firstEntry().getValue()))) {
-            keptBytes -= beats.pollFirstEntry().getValue().sizeBytes();
+                        || !isNeeded(batches.firstEntry().getValue()))) {
+            keptBytes -= batches.pollFirstEntry().getValue().sizeBytes();
         }
     }
 
     private boolean hasTooMany(long times) {
-        return beats.size() > times * MOST_BEATS
-                || (beats.size() > 1 && keptBytes > times * env.log().limits().segmentBytes());
+        return batches.size() > times * MOST_BATCHES
+                || (batches.size() > 1 && keptBytes > times * env.log().limits().segmentBytes());
     }
 
     private boolean isNeeded(BroadcastBatch batch) {
@@ -174,7 +176,7 @@ public final class LiveBroadcast {
             // Each stream will find that out for itself.
             return new Joined(log.end(), null);
         }
-        // If the log has just been repacked, the first block reaches back into the beat before, and cannot follow it.
+        // If the log has just been repacked, the first block reaches back into the batch before, and cannot follow it.
         if (Blocks.writeCount(logged) != next - from) {
             return new Joined(next, null);
         }

@@ -20,7 +20,7 @@ public final class LogMaintenance {
     /** A depot's blocks go over many slow links, so it packs them as tightly as it can. */
     private static final int DEPOT_BLOCK_WRITES = Block.MAX_WRITES / 2;
 
-    /** A train's are seldom read again. Packing its depot's beats once more would cost as much as applying them. */
+    /** A train's are seldom read again. Packing its depot's batches once more would cost as much as applying them. */
     private static final int TRAIN_BLOCK_WRITES = 1_000;
 
     private final Environment env;

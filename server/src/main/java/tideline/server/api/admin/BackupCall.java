@@ -29,11 +29,11 @@ public final class BackupCall {
         call.request().acquire(running);
         String name = replica.status().name();
         Storage storage = replica.storage();
-        byte[] memo = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
+        byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
         return Response.of(200, "application/octet-stream", out -> {
             try (SnapshotReader snapshot = storage.store().readSnapshot(ClockMap.EMPTY)) {
                 BackupWriter.write(
-                        new BackupHeader(name, System.currentTimeMillis(), memo, snapshot.map()), snapshot, out);
+                        new BackupHeader(name, System.currentTimeMillis(), metadata, snapshot.map()), snapshot, out);
             }
         });
     }
