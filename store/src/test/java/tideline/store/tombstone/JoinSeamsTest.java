@@ -54,7 +54,7 @@ class JoinSeamsTest {
             // The train's sweep reads the record, and then waits for its turn to ingest behind the install.
             BlobCompactor blobs = field(train.store, "blobs", BlobCompactor.class);
             ReentrantLock ingesting =
-                    field(field(train.store, "tiers", MemtableSet.class), "ingesting", ReentrantLock.class);
+                    field(field(train.store, "memtables", MemtableSet.class), "ingesting", ReentrantLock.class);
             Thread sweep = new Thread(() -> blobs.reclaim(RowKeys.of(key("large")), swept, train.lineage));
             ingesting.lock();
             try {
