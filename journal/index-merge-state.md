@@ -104,8 +104,13 @@ One run each of `bench queries --during`, on a shared machine:
 | as it was, at `62efa03` | 2.5 million | 8.1 s |
 | the backlog waits for each step to be joined, while queries come | 10 million | 2.2 s |
 | and a large join is divided among the cores | 10 million | 0.92 s |
+| the same, at `8bc203d` | 25 million | 9.6 s |
+| the same again | 25 million | 4.7 s |
+| and the backlog then waits for the queued queries, whose second no longer counts the wait for the index (`421a237`) | 25 million | 0.86 s |
 
-With both, the index is level for most of the time that the store spends on the next step, and the waiting queries get through then. We did not build the alternative, in which waiting queries share one view,
+We thought it mended at the third row, and it was not. Only three reads run at once, so only about that many got through between two steps, and at full size that was too few again. Now the backlog waits up to 200 ms after each step
+for the queue of reads to empty, which it does quickly while the index is level. We did not try the last two changes apart.
+We did not build the alternative, in which waiting queries share one view,
 since it needs views that can be copied, and that keep the store's runs on the heap between queries.
 
 ## An interrupted snapshot
@@ -113,8 +118,14 @@ since it needs views that can be copied, and that keep the store's runs on the h
 After an interruption the store reuses the files that it had staged, without reading their rows, so the index saw only part of the snapshot and was built again. That build is at its slowest just then: it merges the snapshot's files
 with the old ones as it reads, while RocksDB compacts them on the same cores. With 5 million defects the first answer came 8.0 s after `current`, where an ordinary build took 3.2 s.
 
-The chunks are kept in any case, so the rows of a cached file are now decoded again for the index alone. A transfer that goes on with *another* snapshot still rebuilds. Its passes and its tail overlap, and reach different maps in different ranges of ids,
+The chunks are kept in any case, so the rows of a cached file are now decoded again for the index alone. With 10 million defects, the first answer then came 0.21 s after `current`.
+A transfer that goes on with *another* snapshot still rebuilds. Its passes and its tail overlap, and reach different maps in different ranges of ids,
 and the rule above has not been shown to hold for that.
+
+## A query in the steady state
+
+A profile at 25 million defects put 53% of a query's time in reading its 50 records from the store, and 26% in the index. Half of that went on searching every segment for records with arrays or long strings, of which there were none.
+A segment's first entry shows whether it has any, so those are now passed over (`8bc203d`). The p99 was 20.3 ms before and 18.9 after, in one run each, which is within the noise.
 
 ## Faults
 
