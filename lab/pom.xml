@@ -61,7 +61,7 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
               <stripVersion>true</stripVersion>
-              <excludeGroupIds>org.rocksdb,io.netty,org.bouncycastle,com.github.luben,org.slf4j</excludeGroupIds>
+              <excludeGroupIds>org.rocksdb,io.netty,io.prometheus,org.bouncycastle,com.github.luben,org.slf4j</excludeGroupIds>
               <excludeArtifactIds>tideline-base,tideline-clock,tideline-record,tideline-log,tideline-store-api,tideline-store,tideline-query,tideline-sync,tideline-server,tideline-client,tideline-cli</excludeArtifactIds>
             </configuration>
           </execution>

@@ -71,7 +71,7 @@ public final class HttpApi implements Handler {
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
         this.reads = new RecordReads(replica, scheduler);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
-        var writes = new RecordWrites(replica, new PreconditionCost(store, scheduler), metrics.latencies());
+        var writes = new RecordWrites(replica, new PreconditionCost(store, scheduler), metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, feedEpochs, spools);
         var backups = new BackupCall(replica);

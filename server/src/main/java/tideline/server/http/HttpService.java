@@ -26,7 +26,7 @@ public final class HttpService {
     private final Handler handler;
     private final int maxConnections;
     private final BodyBudget budget;
-    private final Map<Channel, HttpConnection> conversations = new ConcurrentHashMap<>();
+    private final Map<Channel, HttpConnection> connections = new ConcurrentHashMap<>();
     private final AtomicBoolean paused = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -39,23 +39,23 @@ public final class HttpService {
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        var httpConnection = new HttpConnection(channel, handler, budget, new HeldPermits(paused::get));
-        conversations.put(channel, httpConnection);
+        var connection = new HttpConnection(channel, handler, budget, new HeldPermits(paused::get));
+        connections.put(channel, connection);
         threads.execute(() -> {
             try {
-                httpConnection.run();
+                connection.run();
             } finally {
-                conversations.remove(channel);
+                connections.remove(channel);
             }
         });
-        if (conversations.size() > maxConnections && paused.compareAndSet(false, true)) {
+        if (connections.size() > maxConnections && paused.compareAndSet(false, true)) {
             channel.parent().config().setAutoRead(false);
             makeRoom(channel.parent());
         }
     }
 
     public int connectionCount() {
-        return conversations.size();
+        return connections.size();
     }
 
     /** Closes each connection as it falls idle, and the rest when the grace is over. Stop accepting first. */
@@ -63,11 +63,11 @@ public final class HttpService {
         threads.shutdown();
         long deadline = System.nanoTime() + grace.toNanos();
         do {
-            conversations.values().stream()
-                    .filter(httpConnection -> httpConnection.idleSinceNanos() != HttpConnection.BUSY)
+            connections.values().stream()
+                    .filter(connection -> connection.idleSinceNanos() != HttpConnection.BUSY)
                     .forEach(HttpConnection::hangUp);
         } while (!threads.awaitTermination(20, TimeUnit.MILLISECONDS) && System.nanoTime() - deadline < 0);
-        conversations.keySet().forEach(Channel::close);
+        connections.keySet().forEach(Channel::close);
     }
 
     /** Whether every handler has returned since {@link #drain}, so that what they use can be closed. */
@@ -77,14 +77,14 @@ public final class HttpService {
 
     /** Accepts again once the connections are within their bound. */
     private void makeRoom(Channel port) {
-        int excess = conversations.size() - maxConnections;
+        int excess = connections.size() - maxConnections;
         if (excess <= 0) {
             paused.set(false);
             port.config().setAutoRead(true);
             return;
         }
         long idleBefore = System.nanoTime() - MIN_IDLE.toNanos();
-        conversations.entrySet().stream()
+        connections.entrySet().stream()
                 .map(entry -> Map.entry(entry.getKey(), entry.getValue().idleSinceNanos()))
                 .filter(entry -> entry.getValue() < idleBefore)
                 .sorted(Map.Entry.comparingByValue())

@@ -1,16 +1,19 @@
 package tideline.server.api.admin;
 
+import static java.util.stream.Collectors.toMap;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import tideline.server.http.Response;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 
@@ -28,8 +31,24 @@ public final class Metrics {
             @Nullable String securityWarning) {}
 
     private final Supplier<Vitals> vitals;
-    private final WriteLatencies latencies = new WriteLatencies();
-    private final Map<Integer, LongAdder> answers = new ConcurrentSkipListMap<>();
+    private final Counter writes = Counter.builder()
+            .name(Scrape.PREFIX + "local_writes")
+            .help("Writes that clients saved here.")
+            .withoutExemplars()
+            .build();
+    private final Histogram writeSeconds = Histogram.builder()
+            .name(Scrape.PREFIX + "write_seconds")
+            .help("Time from a request's edits being read to their being saved.")
+            .classicOnly()
+            .classicUpperBounds(0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5)
+            .withoutExemplars()
+            .build();
+    private final Counter answers = Counter.builder()
+            .name(Scrape.PREFIX + "http_responses")
+            .help("Answers to clients, by status code.")
+            .labelNames("code")
+            .withoutExemplars()
+            .build();
 
     public Metrics(Supplier<Vitals> vitals) {
         this.vitals = vitals;
@@ -39,16 +58,17 @@ public final class Metrics {
         return vitals.get();
     }
 
-    public WriteLatencies latencies() {
-        return latencies;
+    public void countSaved(int writeCount, long nanos) {
+        writes.inc(writeCount);
+        writeSeconds.observe(nanos / 1e9);
     }
 
     public void countAnswer(int status) {
-        answers.computeIfAbsent(status, _ -> new LongAdder()).increment();
+        answers.labelValues(Integer.toString(status)).inc();
     }
 
-    String render(ReplicaStatus status, long usableBytes) {
-        var out = new Exposition();
+    Response render(ReplicaStatus status, long usableBytes) {
+        var out = new Scrape();
         health(status, out);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         scrub(status.scrub(), out);
@@ -58,16 +78,17 @@ public final class Metrics {
         }
         peers(status, out);
         versions(status, out);
-        latencies.writeTo(out);
+
         process(out);
-        return out.toString();
+        return out.toResponse();
     }
 
-    private static void health(ReplicaStatus status, Exposition out) {
-        out.family("state", "gauge", "1 for the state that the replica is in.");
+    private static void health(ReplicaStatus status, Scrape out) {
+        Map<ReplicaState, Integer> states = new EnumMap<>(ReplicaState.class);
         for (ReplicaState state : ReplicaState.values()) {
-            out.sample("state", "state", state.toString(), status.state() == state ? 1 : 0);
+            states.put(state, status.state() == state ? 1 : 0);
         }
+        out.gauges("state", "1 for the state that the replica is in.", "state", states, each -> each);
         if (status.currentAsOfMillis() != null) {
             out.gauge("current_as_of_seconds", "When it was last current.", status.currentAsOfMillis() / 1000);
         }
@@ -90,38 +111,37 @@ public final class Metrics {
         }
     }
 
-    private static void scrub(ReplicaStatus.Scrub scrub, Exposition out) {
-        out.counter("scrub_bytes_total", "Bytes of log and store read in search of damage.", scrub.bytes());
+    private static void scrub(ReplicaStatus.Scrub scrub, Scrape out) {
+        out.counter("scrub_bytes", "Bytes of log and store read in search of damage.", scrub.bytes());
         if (scrub.completedMillis() instanceof Long millis) {
             out.gauge("scrub_completed_seconds", "When the scrub last reached the end of the store.", millis / 1000);
         }
-        out.counter("scrub_log_faults_total", "Files of the log that the scrub found damaged.", scrub.logFaults());
+        out.counter("scrub_log_faults", "Files of the log that the scrub found damaged.", scrub.logFaults());
         out.gauge("store_damaged", "1 while a damaged store waits to be replaced.", scrub.storeDamaged() ? 1 : 0);
-        out.counter("compared_records_total", "Records compared with a depot's.", scrub.comparedRecords());
-        out.counter("divergences_total", "Ranges in which records differed from a peer's.", scrub.divergences());
+        out.counter("compared_records", "Records compared with a depot's.", scrub.comparedRecords());
+        out.counter("divergences", "Ranges in which records differed from a peer's.", scrub.divergences());
     }
 
-    private static void traffic(ReplicaStatus status, Exposition out) {
+    private static void traffic(ReplicaStatus status, Scrape out) {
         ReplicaStatus.Received received = status.received();
-        out.counter("received_deltas_total", "Deltas begun.", received.deltas());
+        out.counter("received_deltas", "Deltas begun.", received.deltas());
+        out.counter("received_snapshots", "Snapshots installed for a gap that no log covered.", received.snapshots());
         out.counter(
-                "received_snapshots_total", "Snapshots installed for a gap that no log covered.", received.snapshots());
-        out.counter(
-                "received_compacted_total",
+                "received_compacted",
                 "Catch-ups that came compacted, though a log covered the gap.",
                 received.compacted());
-        out.counter("received_writes_total", "Writes newly logged from peers.", received.writes());
-        out.counter("received_duplicates_total", "Writes that came though already held.", received.duplicates());
-        out.counter("received_bytes_total", "Bytes read from links.", received.bytes());
+        out.counter("received_writes", "Writes newly logged from peers.", received.writes());
+        out.counter("received_duplicates", "Writes that came though already held.", received.duplicates());
+        out.counter("received_bytes", "Bytes read from links.", received.bytes());
         ReplicaStatus.Sent sent = status.sent();
-        out.counter("sent_deltas_total", "Deltas begun for peers.", sent.deltas());
-        out.counter("sent_snapshots_total", "Snapshots begun for peers.", sent.snapshots());
-        out.counter("sent_writes_total", "Writes sent to peers.", sent.writes());
-        out.counter("sent_bytes_total", "Bytes sent to peers.", sent.bytes());
-        out.counter("broken_leases_total", "Catch-ups cut short to make room.", sent.brokenLeases());
+        out.counter("sent_deltas", "Deltas begun for peers.", sent.deltas());
+        out.counter("sent_snapshots", "Snapshots begun for peers.", sent.snapshots());
+        out.counter("sent_writes", "Writes sent to peers.", sent.writes());
+        out.counter("sent_bytes", "Bytes sent to peers.", sent.bytes());
+        out.counter("broken_leases", "Catch-ups cut short to make room.", sent.brokenLeases());
     }
 
-    private static void uplink(ReplicaStatus.Uplink uplink, Exposition out) {
+    private static void uplink(ReplicaStatus.Uplink uplink, Scrape out) {
         if (uplink.statedBytesPerSecond() instanceof Long stated) {
             out.gauge("uplink_stated_bytes_per_second", "The rate that --uplink gave.", stated);
         }
@@ -146,48 +166,56 @@ public final class Metrics {
                 waits.stream().reduce(0L, Math::max));
     }
 
-    private static void peers(ReplicaStatus status, Exposition out) {
+    private static void peers(ReplicaStatus status, Scrape out) {
         // For a moment a peer can have two links, and a series must not come twice.
         Map<String, ReplicaStatus.Link> links = new TreeMap<>();
         status.links().stream()
                 .sorted(Comparator.comparing(ReplicaStatus.Link::up))
                 .forEach(link -> links.put(link.peer(), link));
-        byPeer(out, "link_up", "1 if the link is up.", links, link -> link.up() ? 1 : 0);
-        byPeer(
-                out,
+        out.gauges("link_up", "1 if the link is up.", "peer", links, link -> link.up() ? 1 : 0);
+        out.gauges(
                 "link_missing_writes",
                 "Writes that the peer has for us.",
+                "peer",
                 links,
                 link -> link.incoming().missingWrites());
-        byPeer(
-                out,
+        out.gauges(
                 "link_queue_place",
                 "Our place in the peer's queue, or 0.",
+                "peer",
                 links,
                 link -> Objects.requireNonNullElse(link.incoming().queuePlace(), 0));
-        byPeer(
-                out,
+        out.gauges(
                 "link_peer_missing_writes",
                 "Writes that it lacks.",
+                "peer",
                 links,
                 link -> link.outgoing().missingWrites());
-        byPeer(
-                out,
+        out.gauges(
                 "link_peer_follows_neighbour",
                 "1 if the peer is a train that gets its writes from a neighbour.",
+                "peer",
                 links,
                 link -> link.peerFollows() == null ? 0 : 1);
         if (status.source() instanceof String source) {
-            out.family("source", "gauge", "1 for the depot or neighbour that this train gets its writes from.");
-            out.sample("source", "peer", source, 1);
+            out.gauges(
+                    "source",
+                    "1 for the depot or neighbour that this train gets its writes from.",
+                    "peer",
+                    Map.of(source, 1),
+                    each -> each);
         }
-        List<ReplicaStatus.Absent> absent = status.absent();
-        out.family("absent_seconds_until_snapshot", "gauge", "Until an absent peer falls off the log.");
-        absent.forEach(
-                peer -> out.sample("absent_seconds_until_snapshot", "peer", peer.peer(), peer.secondsUntilSnapshot()));
+        Map<String, Long> absent = status.absent().stream()
+                .collect(toMap(ReplicaStatus.Absent::peer, ReplicaStatus.Absent::secondsUntilSnapshot));
+        out.gauges(
+                "absent_seconds_until_snapshot",
+                "Until an absent peer falls off the log.",
+                "peer",
+                absent,
+                each -> each);
     }
 
-    private static void versions(ReplicaStatus status, Exposition out) {
+    private static void versions(ReplicaStatus status, Scrape out) {
         out.gauge("link_version", "The newest version of the protocol that it speaks.", status.linkVersion());
         out.gauge("min_peer_version", "The oldest that it serves.", status.minPeerVersion());
         Map<String, Integer> versions = new TreeMap<>();
@@ -197,28 +225,16 @@ public final class Metrics {
                 versions.put(link.peer(), version);
             }
         }
-        out.family("peer_version", "gauge", "The version of the present or last link with a peer.");
-        versions.forEach((peer, version) -> out.sample("peer_version", "peer", peer, version));
+        out.gauges(
+                "peer_version", "The version of the present or last link with a peer.", "peer", versions, each -> each);
     }
 
-    private static void byPeer(
-            Exposition out,
-            String name,
-            String help,
-            Map<String, ReplicaStatus.Link> links,
-            ToLongFunction<ReplicaStatus.Link> value) {
-        out.family(name, "gauge", help);
-        links.forEach((peer, link) -> out.sample(name, "peer", peer, value.applyAsLong(link)));
-    }
-
-    private void process(Exposition out) {
+    private void process(Scrape out) {
         Vitals now = vitals.get();
-        out.family("http_responses_total", "counter", "Answers to clients, by status code.");
-        answers.forEach((code, count) -> out.sample("http_responses_total", "code", code.toString(), count.sum()));
+        List.of(writes, writeSeconds, answers).forEach(metric -> out.add(metric.collect()));
         out.gauge("http_connections", "Clients' open connections.", now.httpConnections());
-        out.counter("refused_links_total", "Links that failed before their first frame.", now.refusedLinks());
-        out.counter(
-                "refused_as_revoked_total", "Those of them that had a revoked certificate.", now.refusedAsRevoked());
+        out.counter("refused_links", "Links that failed before their first frame.", now.refusedLinks());
+        out.counter("refused_as_revoked", "Those of them that had a revoked certificate.", now.refusedAsRevoked());
         out.gauge("revoked_certificates", "Certificates that it knows to be revoked.", now.revokedCertificates());
         out.gauge(
                 "security_files_unusable",
@@ -234,6 +250,6 @@ public final class Metrics {
         ProcessHandle.current()
                 .info()
                 .totalCpuDuration()
-                .ifPresent(cpu -> out.counter("cpu_seconds_total", "Processor time used.", cpu.toMillis() / 1e3));
+                .ifPresent(cpu -> out.counter("cpu_seconds", "Processor time used.", cpu.toMillis() / 1e3));
     }
 }

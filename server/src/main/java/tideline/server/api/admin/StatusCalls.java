@@ -1,7 +1,5 @@
 package tideline.server.api.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import tideline.clock.ClockMap;
@@ -51,8 +49,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
     }
 
     public Response prometheus() throws IOException {
-        String text = metrics.render(replica.status(), replica.storage().disk().usableBytes());
-        return Response.of(200, Exposition.CONTENT_TYPE, out -> out.write(text.getBytes(UTF_8)));
+        return metrics.render(replica.status(), replica.storage().disk().usableBytes());
     }
 
     private void writeMap(String name, ClockMap map, JsonGenerator json) throws IOException {

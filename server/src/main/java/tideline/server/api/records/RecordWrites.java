@@ -13,7 +13,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.origin.TooMuchToReplaceException;
-import tideline.server.api.admin.WriteLatencies;
+import tideline.server.api.admin.Metrics;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.json.InputChecks;
@@ -28,13 +28,13 @@ public final class RecordWrites {
     private final BlockingReplica replica;
     private final Lineage lineage;
     private final PreconditionCost preconditions;
-    private final WriteLatencies latencies;
+    private final Metrics metrics;
 
-    public RecordWrites(BlockingReplica replica, PreconditionCost preconditions, WriteLatencies latencies) {
+    public RecordWrites(BlockingReplica replica, PreconditionCost preconditions, Metrics metrics) {
         this.replica = replica;
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
-        this.latencies = latencies;
+        this.metrics = metrics;
     }
 
     public Response one(Op op, Call call) throws IOException {
@@ -90,7 +90,7 @@ public final class RecordWrites {
         preconditions.release(call.request());
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {
-                latencies.record(System.nanoTime() - start, tags.size());
+                metrics.countSaved(tags.size(), System.nanoTime() - start);
                 yield tags;
             }
             case WriteOutcome.DiskFull() ->

@@ -1,4 +1,4 @@
-package tideline.server.api.auth;
+package tideline.server.api.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.server.TestServer;
+import tideline.server.api.auth.Tokens;
 
 class RecordsTest {
     private static TestServer depot;
@@ -157,7 +158,7 @@ class RecordsTest {
         assertTrue(status.get("clock_map_entries").isNumber()
                 && status.at("/received/duplicates").isNumber());
         String metrics = depot.get("/metrics").text();
-        assertTrue(metrics.contains("tideline_state{state=\"current\"} 1\n"), metrics);
+        assertTrue(metrics.contains("tideline_state{state=\"current\"} 1.0\n"), metrics);
         metrics.lines().forEach(line -> assertTrue(line.matches("# .*|[a-z_]+(\\{.*})? [-0-9.E]+"), line));
         depot.get("/health").expect(200);
         assertEquals("text/html; charset=utf-8", depot.get("/").header("Content-Type"));
