@@ -62,6 +62,9 @@ Three faults were found after `62efa03`, and each now has a case in `DepotLinkTe
 
 For the last, we first doubted only backlogs that had been seen running beside a crowd. The new test still failed, and so we dropped the condition.
 
+**A fourth is still open.** With all three mends, a connected train came compacted in `shared-uplink-stated.rig`, "at 1.3 Mbit/s", which is just a 39th of its depot's link. That run's logs were not kept.
+Perhaps it was among the last to lag, and still reported its old share after the crowd had gone. If so, live streams need the last mend too.
+
 ## Moving to a depot that has nothing
 
 The same review found a broken promise. Two depots that were parted from a third, but saw each other, were both `current`. Having nothing to send, they quoted no wait. Thirteen of twenty trains left the only depot that had their backlog, and said `current` without it.
