@@ -76,3 +76,24 @@ A third engineer, with the source in hand, looked only where neighbours meet som
 Mending the third showed a seventh: a trial's count was reset at every tick, so it judged the link by its last half second, or by no time at all.
 
 Our wrong assumption behind three of them was that a backlog in the tree is always moving, and always at the root.
+
+## What we measured
+
+[BENCHMARKS.md](../BENCHMARKS.md#neighbours) has the tables. Each case was run once, at `d33a891` unless it says otherwise.
+
+| case | twelve neighbours | one train alone |
+|---|---|---|
+| ten minutes out, in seconds | 32.2 | 28.8 |
+| 30 minutes out, in seconds | 90.9 | 85.9 |
+| the fetcher leaves, in seconds | 34.1 | |
+| the fetcher stalls, in seconds | 33.0 | |
+
+An earlier run, whose figures were not kept, suggested that twelve trains at the full rate would starve of cores on one machine, so we planned to report a run at a tenth of the size. That turned out to be needless. With 32 cores
+the yard's link is still the limit, though the machine's load average reached 31 in the longest run. The small run was also the less faithful one: heartbeats, maps and the crews' own writes do not shrink with the rate,
+so staying current took 0.81 Mbit/s where a tenth of the full-size figure is 0.36.
+
+## The planted bugs
+
+Each trap of the design is a patch in `lab/planted`, 18 in all, and `bin/plant-bugs` caught 17 at `adbd182`. The one that it missed, in 1,000 random seeds, lets a train follow a neighbour whose log does not cover its gap.
+In those seeds it lost nothing and gave no wrong answer. `FetcherTest` does fail with it, on two of its three seeds for replacing a slow fetcher, so the patch now names that test.
+A case that asserts the rule itself would be better, and is not written.
