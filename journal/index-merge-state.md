@@ -24,16 +24,16 @@ adds more than either. The index in RocksDB was never built, so we do not know w
 
 ## The rule, and the shortcuts that break it
 
-The index applies a removal and then forgets it, which keeps a row small. Each of these further savings gives wrong answers, and `SubsetStateTest` holds the rule against the store's own merge.
+The index applies a tombstone and then forgets it, which keeps a row small. Each of these further savings gives wrong answers, and `SubsetStateTest` holds the rule against the store's own merge.
 
 | shortcut | why it fails |
 |---|---|
 | Keep only the value that is shown. | Deleting it uncovers a conflicting one. |
-| Take every version that arrives. | A snapshot brings some again, after their removals have been forgotten. |
-| Skip the removals that the index's map covers, as versions are skipped. | The removals that a snapshot's join makes up carry old tags. |
+| Take every version that arrives. | A snapshot brings some again, after their tombstones have been forgotten. |
+| Skip the tombstones that the index's map covers, as versions are skipped. | The tombstones that a snapshot's join makes up carry old tags. |
 | Forget a `latest` write that leaves no value. | It must still hide an older value that arrives later. |
-| Ignore a write that sets no indexed field. | Its removals may bear on one. |
-| Join a step's entries for one record in pieces. | There is no order within a step, so a removal may come before its value. |
+| Ignore a write that sets no indexed field. | Its tombstones may bear on one. |
+| Join a step's entries for one record in pieces. | There is no order within a step, so a tombstone may come before its value. |
 
 ## What an index costs a catch-up
 
@@ -91,6 +91,9 @@ At `1575803` we ran the other cases, two benchmarks at a time on one machine, so
 | a query during a delta, p99 | **11.4 s** |
 | the first answer after kill -9 | 3.65 s |
 | the first answer after damage | 24.6 s |
+
+Dividing a large join among the cores was done for queries, and did not change this cost that we could see. With 10 million defects, one index took the time to current from 6.05 to 11.1 s before it, and from 5.83 to 11.6 s after.
+On a shared machine at full size the cost varies widely: one index took 7.84 s at `e71c5df`, 11.3 s at `8bc203d` and 10.0 s at `421a237`, and none took 5.2 to 6.1 s. A nine-hour run at `421a237` got as far as its trial with no index, 52.4 s, in the time that we had.
 
 ## Queries during a delta
 
