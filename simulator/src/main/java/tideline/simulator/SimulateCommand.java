@@ -9,6 +9,11 @@ import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.run.RailwayDay;
+import tideline.simulator.run.SeedBatch;
+import tideline.simulator.run.Simulation;
+import tideline.simulator.world.Fleet;
 
 /** {@code bin/tideline simulate}. */
 @Command(
@@ -63,9 +68,9 @@ public final class SimulateCommand implements Callable<Integer> {
         }
         System.err.printf("seeds %d to %d%n", firstSeed, firstSeed + count - 1);
         long startedNanos = System.nanoTime();
-        Seeds seeds = Seeds.run(simulation(), firstSeed, count, threads, mostFailures, this::showProgress);
+        SeedBatch seeds = SeedBatch.run(simulation(), firstSeed, count, threads, mostFailures, this::showProgress);
         System.out.println(summary(seeds, (System.nanoTime() - startedNanos) / 1_000_000_000));
-        List<Milestone> missed = seeds.tally().neverReached(simulation());
+        List<Milestone> missed = simulation().missedBy(seeds.milestones());
         boolean toothless = seeds.clean() >= simulation().enoughSeeds && !missed.isEmpty();
         if (toothless) {
             System.err.println("never reached: " + missed);
@@ -93,7 +98,7 @@ public final class SimulateCommand implements Callable<Integer> {
         }
     }
 
-    private String summary(Seeds seeds, long seconds) throws JsonProcessingException {
+    private String summary(SeedBatch seeds, long seconds) throws JsonProcessingException {
         ObjectNode line = json.createObjectNode()
                 .put("first_seed", firstSeed)
                 .put("clean", seeds.clean())
@@ -101,7 +106,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 .put("seconds", seconds)
                 .put("steps", seeds.steps())
                 .put("simulated_hours", seeds.simulatedMillis() / 3_600_000);
-        line.set("reached", json.valueToTree(seeds.tally().counts()));
+        line.set("reached", json.valueToTree(seeds.milestones().counts()));
         return json.writeValueAsString(line);
     }
 }

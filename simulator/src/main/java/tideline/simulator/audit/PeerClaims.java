@@ -1,0 +1,138 @@
+package tideline.simulator.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import tideline.simulator.model.WriteSet;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.CommonHeads;
+import tideline.sync.wire.Message.Heartbeat;
+import tideline.sync.wire.Message.MapAnnouncement;
+
+/**
+ * What a replica has been told over one connection, as seen by tapping the wire. The figures are those promised, and
+ * the writes are those that the sender really held, so the replica's own bookkeeping plays no part.
+ */
+public final class PeerClaims {
+    private static final long SILENCE_MILLIS = 10_000;
+    private static final long GRACE_MILLIS = 5_000;
+
+    /** @param needsStream whether it lapses when the link goes on standby */
+    private record Owed(WriteSet writes, long dueMillis, boolean needsStream, boolean vouches) {}
+
+    private final Role peerRole;
+    private final boolean isTrainsOwnDepot;
+
+    /** In the order in which they fall due. */
+    private final List<Owed> owed = new ArrayList<>();
+
+    private WriteSet backlog = WriteSet.EMPTY;
+    private WriteSet lackedByPeer = WriteSet.EMPTY;
+    private long heardMillis;
+    private boolean greeted;
+    private boolean up;
+    private boolean ended;
+    private boolean weWantStream;
+    private boolean peerWantsStream;
+    private boolean peerIsRestoring;
+    private boolean vouched;
+
+    PeerClaims(Role ownRole, Role peerRole) {
+        isTrainsOwnDepot = ownRole == Role.TRAIN && peerRole == Role.DEPOT;
+        this.peerRole = peerRole;
+    }
+
+    public void heardBytes(long nowMillis) {
+        ended |= up && nowMillis - heardMillis >= SILENCE_MILLIS;
+        heardMillis = nowMillis;
+    }
+
+    public void heard(TappedMessage tapped, long nowMillis) {
+        Message message = tapped.message();
+        WriteSet announced = tapped.announced();
+        if (message instanceof MapAnnouncement announcement) {
+            boolean vouches = peerRole == Role.DEPOT && !announcement.restoring();
+            owed.add(new Owed(announced, nowMillis + (greeted ? GRACE_MILLIS : 0), false, vouches));
+            backlog = greeted ? backlog : announced;
+            greeted = true;
+        } else if (message instanceof Heartbeat heartbeat) {
+            peerWantsStream = heartbeat.status().wantsStream();
+            peerIsRestoring = heartbeat.status().state() == ReplicaState.RESTORING;
+            lackedByPeer = tapped.lacked();
+            owed.add(new Owed(announced, nowMillis + GRACE_MILLIS, true, false));
+            lapse();
+        }
+        up |= message instanceof CommonHeads;
+    }
+
+    public void said(Message message) {
+        if (message instanceof Heartbeat heartbeat) {
+            weWantStream = heartbeat.status().wantsStream();
+            lapse();
+        }
+    }
+
+    public void end() {
+        ended = true;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    boolean isUp(long nowMillis) {
+        return up && !ended && nowMillis - heardMillis < SILENCE_MILLIS;
+    }
+
+    boolean isToDepot() {
+        return peerRole == Role.DEPOT;
+    }
+
+    boolean streamsFromRestoringDepot() {
+        return isToDepot() && peerIsRestoring && isStreaming();
+    }
+
+    /** What the peer held when the link came up, until all of that has been crossed off. */
+    WriteSet backlog() {
+        return backlog;
+    }
+
+    /** The backlog that the depot at the other end was owed by a third, as of its last heartbeat. */
+    WriteSet lackedByDepot() {
+        return isToDepot() && isStreaming() ? lackedByPeer : WriteSet.EMPTY;
+    }
+
+    /** Whether the replica has shown all that the peer held at a time when that was a depot, and not restoring. */
+    boolean hasVouched() {
+        return vouched;
+    }
+
+    void crossOff(WriteSet shown) {
+        backlog = shown.containsAll(backlog) ? WriteSet.EMPTY : backlog;
+        owed.removeIf(debt -> {
+            boolean paid = shown.containsAll(debt.writes());
+            vouched |= paid && debt.vouches();
+            return paid;
+        });
+    }
+
+    boolean isOverdue(long nowMillis) {
+        return !owed.isEmpty() && owed.getFirst().dueMillis() <= nowMillis;
+    }
+
+    WriteSet overdue(long nowMillis) {
+        return isOverdue(nowMillis) ? owed.getFirst().writes() : WriteSet.EMPTY;
+    }
+
+    /** A train answers for all that its depot says, even while its writes come from a neighbour. */
+    private boolean isStreaming() {
+        return isTrainsOwnDepot || weWantStream || peerWantsStream;
+    }
+
+    private void lapse() {
+        if (!isStreaming()) {
+            owed.removeIf(Owed::needsStream);
+        }
+    }
+}

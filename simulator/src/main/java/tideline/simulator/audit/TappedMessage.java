@@ -1,0 +1,12 @@
+package tideline.simulator.audit;
+
+import tideline.simulator.model.WriteSet;
+import tideline.sync.wire.Message;
+
+/**
+ * A message, and the truth about its sender when it left.
+ *
+ * @param announced what its map, or else its log, held
+ * @param lacked a backlog that it was owed by a third depot
+ */
+public record TappedMessage(Message message, WriteSet announced, WriteSet lacked) {}

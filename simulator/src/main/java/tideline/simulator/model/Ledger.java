@@ -1,0 +1,181 @@
+package tideline.simulator.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Replaced;
+import tideline.record.Write;
+import tideline.record.merge.RecordState;
+import tideline.sync.model.Role;
+
+/** The simulator's own record of every write ever made, which no crash or wipe can touch. */
+public final class Ledger {
+    /** @param past all that its replica showed when it was made */
+    private record Entry(Write write, String writer, WriteSet past) {}
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<Tag, Integer> numbers = new HashMap<>();
+    private final Map<Long, Clock> clocks = new HashMap<>();
+
+    /** For each logged write, what a map claims by naming it as a head. */
+    private final Map<Tag, WriteSet> ancestries = new HashMap<>();
+
+    private WriteSet onSomeDisk = WriteSet.EMPTY;
+    private WriteSet onSecondDisk = WriteSet.EMPTY;
+    private WriteSet onDepot = WriteSet.EMPTY;
+
+    /** Notes writes that are about to be logged. If the disk refuses them, their tags are free again. */
+    public void propose(List<Write> writes, String writer, WriteSet shown) {
+        WriteSet past = shown;
+        for (Write write : writes) {
+            Violation.unless(!ancestries.containsKey(write.tag()), "tag %s names a second write", write.tag());
+            numbers.put(write.tag(), entries.size());
+            entries.add(new Entry(write, writer, past));
+            past = past.plus(entries.size() - 1);
+        }
+    }
+
+    public void opened(Clock clock) {
+        Clock known = clocks.putIfAbsent(clock.id(), clock);
+        Violation.unless(known == null || known.equals(clock), "%s and %s share an id", known, clock);
+    }
+
+    /** Notes a write that was found in a log, and returns its number. */
+    public int logged(Write write, String by) {
+        int number = numberOf(write);
+        Tag tag = write.tag();
+        if (!ancestries.containsKey(tag)) {
+            String writer = entries.get(number).writer();
+            Violation.unless(writer.equals(by), "%s was sent before %s had it on disk", tag, writer);
+            List<Tag> before = tag.tick() > 1 ? List.of(new Tag(tag.clock(), tag.tick() - 1)) : parentsOf(tag);
+            ancestries.put(tag, claimedBy(before).plus(number));
+        }
+        return number;
+    }
+
+    /** Notes that a disk has come to hold writes that it did not hold before. */
+    public void reachedDisk(WriteSet writes, Role role) {
+        onDepot = role == Role.DEPOT ? onDepot.plus(writes) : onDepot;
+        onSecondDisk = onSecondDisk.plus(writes.within(onSomeDisk));
+        onSomeDisk = onSomeDisk.plus(writes);
+    }
+
+    /** The writes that some peer of their writer's has had, durably, at some time. */
+    public WriteSet onSecondDisk() {
+        return onSecondDisk;
+    }
+
+    /** The writes that some depot has had, durably, at some time. */
+    public WriteSet onDepot() {
+        return onDepot;
+    }
+
+    /** The number of a write, which must be just what its origin made. */
+    public int numberOf(Write write) {
+        int number = numberOf(write.tag());
+        Write made = entries.get(number).write();
+        Violation.unless(made.equals(write), "%s was made, but %s turned up", made, write);
+        return number;
+    }
+
+    public int numberOf(Tag tag) {
+        Integer number = numbers.get(tag);
+        if (number == null) {
+            throw new Violation("nobody made " + tag);
+        }
+        return number;
+    }
+
+    public Write write(int number) {
+        return entries.get(number).write();
+    }
+
+    public WriteSet pastOf(int number) {
+        return entries.get(number).past();
+    }
+
+    /**
+     * Nothing says what a gap in a log's newest segment held. So from now on these writes need follow only their clocks'
+     * earlier ticks and the values that they replace, as docs/limits.md says.
+     */
+    public void excuseUnrelatedPast(WriteSet writes) {
+        writes.numbers().forEach(number -> {
+            Entry entry = entries.get(number);
+            Stream<Tag> replaced = entry.write().replaces().stream().map(Replaced::tag);
+            WriteSet related = claimedBy(
+                    Stream.concat(Stream.of(entry.write().tag()), replaced).toList());
+            entries.set(
+                    number,
+                    new Entry(entry.write(), entry.writer(), entry.past().within(related)));
+        });
+    }
+
+    public WriteSet writtenBy(String writer, WriteSet among) {
+        return WriteSet.of(
+                among.numbers().filter(number -> entries.get(number).writer().equals(writer)));
+    }
+
+    public WriteSet claimedBy(ClockMap map) {
+        return claimedBy(map.heads());
+    }
+
+    /** What the writes add up to when they are merged in the order in which they were made. */
+    public SortedMap<Key, RecordState> fold(WriteSet writes) {
+        SortedMap<Key, RecordState> records = new TreeMap<>(StoreContents.KEY_ORDER);
+        writes.numbers()
+                .mapToObj(number -> entries.get(number).write())
+                .forEach(write -> records.merge(write.key(), RecordState.of(write), RecordState::merge));
+        return records;
+    }
+
+    /** Fails, and names the first few writes that are not, unless all of {@code part} is in {@code whole}. */
+    public void requireWithin(WriteSet part, WriteSet whole, String problem) {
+        WriteSet outside = part.minus(whole);
+        if (!outside.isEmpty()) {
+            List<String> first = outside.numbers()
+                    .limit(3)
+                    .mapToObj(entries::get)
+                    .map(entry -> entry.writer() + ":" + entry.write().tag())
+                    .toList();
+            throw new Violation("%s (%d, from %s)".formatted(problem, outside.size(), first));
+        }
+    }
+
+    /** A fork is a clock that went on beyond the tick that a successor names. */
+    public void countForks(MilestoneCounts milestones) {
+        for (Clock clock : clocks.values()) {
+            boolean forked = clock.parents().stream()
+                    .anyMatch(parent -> ancestries.containsKey(new Tag(parent.clock(), parent.tick() + 1)));
+            milestones.add(Milestone.FORK, forked ? 1 : 0);
+            milestones.add(Milestone.FORK_JOINED, clock.parents().size() > 1 ? 1 : 0);
+        }
+    }
+
+    private List<Tag> parentsOf(Tag first) {
+        Clock clock = clocks.get(first.clock());
+        if (clock == null) {
+            throw new Violation(first + " was logged without its clock");
+        }
+        return clock.parents();
+    }
+
+    private WriteSet claimedBy(List<Tag> heads) {
+        List<WriteSet> claims = new ArrayList<>(heads.size());
+        for (Tag head : heads) {
+            WriteSet ancestry = ancestries.get(head);
+            if (ancestry == null) {
+                throw new Violation(head + " is claimed, but was never in a log");
+            }
+            claims.add(ancestry);
+        }
+        return WriteSet.union(claims);
+    }
+}

@@ -1,0 +1,64 @@
+package tideline.simulator.model;
+
+import java.util.Locale;
+
+/** Situations worth reaching. A batch of seeds that never reached one of them has said nothing about it. */
+public enum Milestone {
+    VERDICT_CURRENT,
+    VERDICT_DELTA,
+    VERDICT_UNKNOWN,
+    VERDICT_AHEAD,
+    VERDICT_BELOW_CUTOFF,
+    SNAPSHOT_INSTALLED,
+    SNAPSHOT_RESUMED,
+    SWITCHED_TO_COMPACTED,
+    COMPACTED_INSTALLED,
+    /** An interrupted transfer went on with another snapshot. */
+    TRANSFER_CONTINUED,
+    TAIL_FETCHED,
+    TRANSFER_DIVERGED,
+    PAYLOAD_RESUMED,
+    RECLAIMED,
+    /** A replica below its source's reclaimed map worked out which of its values had been removed. */
+    SNAPSHOT_JOINED,
+    TRANSFER_STALE,
+    LEASE_BROKEN,
+    TRAIN_SENT_ON,
+    FOLLOWED_NEIGHBOUR,
+    /** A train gave a depot writes of another train's that no depot had. */
+    DELIVERED_FOR_NEIGHBOUR,
+    OLD_DISK_NOTICED,
+    COMPARED_AMID_WRITES,
+    FORK,
+    FORK_JOINED,
+    POWER_CUT_MID_WRITE,
+    FAILED_SYNC,
+    WRITE_REFUSED,
+
+    // These and all that follow need the shipped store.
+    PREPARED_INSTALLED,
+    PREPARED_AND_TRIMMED,
+    PREPARED_THEN_WHOLE,
+    CUT_INSIDE_A_SHARD,
+    CUT_INSIDE_A_ROW,
+    CUT_INSIDE_A_JOIN,
+    SECOND_PASS,
+    INSTALLED_DURING_A_SWEEP,
+    CRASHED_DURING_A_SWEEP,
+    FILE_COMPACTED,
+    LARGE_RECORD_READ,
+    LOG_SALVAGED,
+    INDEX_ANSWERED,
+    /** It answered at once, and so had not been built again. */
+    INDEX_SURVIVED_AN_INSTALL,
+    INDEX_SURVIVED_A_RESTART;
+
+    public boolean needsShippedStore() {
+        return compareTo(PREPARED_INSTALLED) >= 0;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

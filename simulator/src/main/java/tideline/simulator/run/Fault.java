@@ -1,0 +1,45 @@
+package tideline.simulator.run;
+
+/** What the {@link Nemesis} can do. */
+enum Fault {
+    RESET_CONNECTION,
+    BLOCK_ONE_WAY,
+    SEPARATE_PAIR,
+    TUNNEL,
+    /** All the trains come out of one tunnel together. */
+    STORM,
+    /** A train loses every depot, but not its neighbours. */
+    LOSE_DEPOTS,
+    /** So do all the trains. */
+    CUT_YARD_LINK,
+    SLOW_ROUTE,
+    LOSSY_ROUTE,
+    /** All of one machine's connections, or of two machines', squeeze through one link, whose rate then changes. */
+    SHARED_LINK,
+    /** A slow route that comes and goes every few seconds, and resets its connections each time. */
+    FLAPPING_ROUTE,
+    PAUSE,
+    SLOW_LANE,
+    KILL,
+    CUT_POWER,
+    CUT_POWER_MID_WRITE,
+    FAIL_SYNC,
+    FILL_DISK,
+    WIPE_DISK,
+    RESTORE_DISK,
+    CLONE_DISK,
+    JUMP_WALL_CLOCK,
+    /** Sixteen bytes of the log are zeroed while the replica is down. */
+    DAMAGE_LOG,
+    /** A file of an index, of a prepared snapshot or of one that is being received is lost or damaged. */
+    SPOIL_CACHE;
+
+    boolean needsShippedStore() {
+        return this == DAMAGE_LOG || this == SPOIL_CACHE;
+    }
+
+    /** Whether it can destroy the only copy of an acknowledged write. */
+    boolean destroysData() {
+        return this == WIPE_DISK || this == RESTORE_DISK || this == DAMAGE_LOG;
+    }
+}

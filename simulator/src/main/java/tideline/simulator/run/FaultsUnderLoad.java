@@ -1,0 +1,77 @@
+package tideline.simulator.run;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.Violation;
+import tideline.simulator.world.Fleet;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message;
+
+/** What every random run does with its fleet: writes while faults strike, heals, and requires the promises. */
+final class FaultsUnderLoad {
+    private final Fleet fleet;
+    private final RandomGenerator random;
+
+    FaultsUnderLoad(Fleet fleet) {
+        this.fleet = fleet;
+        this.random = fleet.random();
+    }
+
+    /** @throws Violation if a check fails */
+    void run(Nemesis nemesis) {
+        watchForRot();
+        load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
+        nemesis.stop();
+        fleet.tell(() -> "healing");
+        recoverUnderLoad();
+        if (nemesis.mayDestroyData()) {
+            fleet.converge();
+        } else {
+            fleet.convergeWithNothingLost();
+        }
+        fleet.convergence().requireRest();
+        fleet.ledger().countForks(fleet.milestones());
+    }
+
+    /** No fault here damages a record, or a file that is in use, so every alarm is a false one. */
+    private void watchForRot() {
+        fleet.listen((machine, event) -> Violation.unless(
+                !(event instanceof ReplicaEvent.Diverged
+                        || event instanceof ReplicaEvent.LogDamaged
+                        || event instanceof ReplicaEvent.LineageDamaged
+                        || (event instanceof ReplicaEvent.OptionalWorkFailed failed
+                                && !(failed.cause() instanceof UncheckedIOException))),
+                "a false alarm from %s: %s",
+                machine,
+                event));
+        fleet.network().eavesdrop((_, _, message) -> {
+            if (message instanceof Message.RangeDigest digest
+                    && !digest.changed().isEmpty()) {
+                fleet.milestones().count(Milestone.COMPARED_AMID_WRITES);
+            }
+        });
+    }
+
+    /** A real fleet's writes never stop, so recovery must not need them to, unless they are more than it can carry. */
+    private void recoverUnderLoad() {
+        LogOverflowWatch overflows = new LogOverflowWatch(fleet);
+        fleet.endFaults();
+        load(fleet.nowMillis() + 60_000, fleet.convergence()::allSayCurrent);
+        Violation.unless(overflows.explainAllLag(), "no recovery within a minute under load:%n%s", fleet);
+    }
+
+    private void load(long untilMillis, BooleanSupplier enough) {
+        int longestGapMillis = oneOf(300, 1_000, 4_000);
+        while (fleet.nowMillis() < untilMillis && !enough.getAsBoolean()) {
+            fleet.clients().write(fleet.anyMachine(), random.nextInt(300) == 0 ? 120 : oneOf(1, 1, 1, 2, 6));
+            fleet.runFor(Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 5 : longestGapMillis)));
+        }
+    }
+
+    private int oneOf(int... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,300 @@
+package tideline.simulator.run;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Fleet;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.simulator.world.SharedLink;
+import tideline.simulator.world.Socket;
+import tideline.simulator.world.VirtualNetwork;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Message;
+
+/** Breaks things at random. Faults overlap freely, and each ends by itself or when the nemesis stops. */
+final class Nemesis {
+    private static final int MOST_CLONES = 1;
+
+    private final Fleet fleet;
+    private final RandomGenerator random;
+    private final List<Fault> faults;
+    private int clones;
+    private boolean stopped;
+
+    Nemesis(Fleet fleet, List<Fault> faults) {
+        this.fleet = fleet;
+        this.random = fleet.random();
+        this.faults = faults;
+    }
+
+    /** Strikes again and again, until {@link #stop}. */
+    void strikeAtRandom(int meanGapMillis) {
+        later(random.nextInt(2 * meanGapMillis), () -> {
+            strike(fleet.anyMachine(), fleet.anyMachine());
+            strikeAtRandom(meanGapMillis);
+        });
+    }
+
+    /** Also strikes just after the messages on which a catch-up turns, since blind timing seldom hits those moments. */
+    void lieInWait() {
+        fleet.network().eavesdrop((from, to, message) -> {
+            int odds = switch (message) {
+                case Message.Offer _, Message.SnapshotSent _, Message.Estimate _, Message.PlanChosen _ -> 4;
+                case Message.Chunk _, Message.Ancestry _ -> 15;
+                case Message.VerdictReply _, Message.CommonHeads _ -> 60;
+                case Message.TreePlace _ -> 300;
+                default -> 0;
+            };
+            if (odds > 0 && random.nextInt(odds) == 0) {
+                boolean atSender = random.nextBoolean();
+                later(random.nextInt(20), () -> strike(atSender ? from : to, atSender ? to : from));
+            }
+        });
+    }
+
+    /** Also cuts snapshots at any chunk, for long enough that the next may be of another kind or from another source. */
+    void cutSnapshots(Predicate<Message.Chunk> isCut, int shortestMillis, int longestMillis) {
+        fleet.network().eavesdrop((from, to, message) -> {
+            if (message instanceof Message.Chunk chunk && isCut.test(chunk)) {
+                later(0, () -> {
+                    fleet.tell(() -> "a snapshot is cut on its way to " + to);
+                    List.copyOf(to.sockets()).forEach(Socket::reset);
+                    later(
+                            random.nextInt(shortestMillis, longestMillis),
+                            fleet.network().isolate(to));
+                    // Or the same snapshot would usually be resumed.
+                    if (random.nextInt(4) > 0) {
+                        from.kill();
+                        from.start();
+                    }
+                });
+            }
+        });
+    }
+
+    /** Also takes a replica out of reach again and again, as a timetable would. */
+    void keepSendingAway(Machine train, int longestMillis) {
+        later(
+                random.nextInt(longestMillis),
+                () -> sendAway(train, random.nextInt(longestMillis), () -> keepSendingAway(train, longestMillis)));
+    }
+
+    /** Likewise, but only once it has caught up, so that what it lacks at each return is of a known age. */
+    void keepSendingAwayWhenCurrent(Machine train, int shortestMillis, int longestMillis) {
+        Runnable again = () -> keepSendingAwayWhenCurrent(train, shortestMillis, longestMillis);
+        later(random.nextInt(1_000, 3_000), () -> {
+            if (train.isUp() && train.state() == ReplicaState.CURRENT) {
+                sendAway(train, random.nextInt(shortestMillis, longestMillis), again);
+            } else {
+                again.run();
+            }
+        });
+    }
+
+    /** Also damages a train's log again and again, just after it has made writes that it could not send. */
+    void keepDamagingUnsent(Machine train) {
+        later(random.nextInt(3_000, 15_000), () -> {
+            Runnable back = fleet.network().isolate(train);
+            fleet.clients().write(train, 1 + random.nextInt(6));
+            later(random.nextInt(1_000), () -> {
+                damageLog(train).run();
+                back.run();
+                keepDamagingUnsent(train);
+            });
+        });
+    }
+
+    /** Also keeps two replicas apart for most of the time. */
+    void keepSeparating(Machine one, Machine another) {
+        later(random.nextInt(1_000, 8_000), () -> {
+            Runnable rejoin = fleet.network().separate(one, another);
+            later(random.nextInt(40_000), () -> {
+                rejoin.run();
+                keepSeparating(one, another);
+            });
+        });
+    }
+
+    boolean mayDestroyData() {
+        return faults.stream().anyMatch(Fault::destroysData);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void sendAway(Machine train, int millis, Runnable onReturn) {
+        Runnable back = fleet.network().isolate(train);
+        List.copyOf(train.sockets()).forEach(Socket::reset);
+        later(millis, () -> {
+            back.run();
+            onReturn.run();
+        });
+    }
+
+    private void strike(Machine victim, Machine other) {
+        Fault fault = pick(faults);
+        int millis = anyLengthMillis();
+        fleet.tell(() -> "%s %s (and %s, for %d ms)".formatted(fault, victim, other, millis));
+        VirtualNetwork network = fleet.network();
+        Runnable undo = switch (fault) {
+            case RESET_CONNECTION -> resetConnection(victim);
+            case BLOCK_ONE_WAY -> network.block(victim, other);
+            case SEPARATE_PAIR -> network.separate(victim, other);
+            case TUNNEL -> network.isolate(victim);
+            case STORM -> isolateTrains();
+            case LOSE_DEPOTS -> fleet.cutOffFromDepots(List.of(pick(fleet.machinesThatAre(Role.TRAIN))));
+            case CUT_YARD_LINK -> fleet.cutOffFromDepots(fleet.machinesThatAre(Role.TRAIN));
+            case SLOW_ROUTE -> slowRoute(victim, other);
+            case LOSSY_ROUTE -> lossyRoute(victim, peerOf(victim, other));
+            case SHARED_LINK -> sharedLink(random.nextBoolean() ? List.of(victim) : List.of(victim, other), millis);
+            case FLAPPING_ROUTE -> flappingRoute(victim, peerOf(victim, other));
+            case PAUSE -> pause(victim);
+            case SLOW_LANE -> slowLane(victim);
+            case KILL -> restartAfter(victim, victim::kill);
+            case CUT_POWER -> restartAfter(victim, victim::cutPower);
+            case CUT_POWER_MID_WRITE -> restartAfter(victim, () -> victim.cutPowerAfter(random.nextInt(30)));
+            case FAIL_SYNC -> restartAfter(victim, victim::failNextSync);
+            case FILL_DISK -> fillDisk(victim);
+            case WIPE_DISK -> restartAfter(victim, () -> victim.restore(DiskImage.blank()));
+            case RESTORE_DISK -> backUp(victim);
+            case CLONE_DISK -> cloneDisk(victim);
+            case JUMP_WALL_CLOCK -> jumpWallClock(victim);
+            case DAMAGE_LOG -> damageLog(victim);
+            case SPOIL_CACHE -> restartAfter(victim, victim::spoilCache);
+        };
+        later(millis, () -> {
+            fleet.tell(() -> "end of %s %s".formatted(fault, victim));
+            undo.run();
+        });
+    }
+
+    private Runnable resetConnection(Machine victim) {
+        Runnable reset = () -> {
+            if (!victim.sockets().isEmpty()) {
+                pick(victim.sockets()).reset();
+            }
+        };
+        reset.run();
+        return reset;
+    }
+
+    private Runnable isolateTrains() {
+        List<Runnable> exits = fleet.machinesThatAre(Role.TRAIN).stream()
+                .map(fleet.network()::isolate)
+                .toList();
+        return () -> exits.forEach(Runnable::run);
+    }
+
+    private Runnable slowRoute(Machine one, Machine another) {
+        fleet.network().setRoute(one, another, new NetworkRoute(random.nextInt(1500), 1 + random.nextInt(3), 256));
+        return () -> fleet.network().resetRoute(one, another);
+    }
+
+    private Runnable lossyRoute(Machine one, Machine another) {
+        NetworkRoute lossy =
+                new NetworkRoute(random.nextInt(100), 2 + random.nextInt(50), 1024, pick(List.of(1, 3, 10, 30)));
+        fleet.network().setRoute(one, another, lossy);
+        return () -> fleet.network().resetRoute(one, another);
+    }
+
+    private Runnable sharedLink(List<Machine> behind, int millis) {
+        SharedLink link = fleet.network().share(behind, 1 + random.nextInt(20), random.nextInt(1_000));
+        later(millis / 2, () -> link.setRate(1 + random.nextInt(20)));
+        return () -> fleet.network().unshare(link);
+    }
+
+    private Runnable flappingRoute(Machine one, Machine another) {
+        Duration up = Duration.ofMillis(500 + random.nextInt(3_000));
+        Duration down = Duration.ofMillis(random.nextInt(3_000));
+        fleet.network().setRoute(one, another, NetworkRoute.slow(1 + random.nextInt(3)));
+        Runnable steady = fleet.network().flap(one, another, up, down);
+        return () -> {
+            steady.run();
+            fleet.network().resetRoute(one, another);
+        };
+    }
+
+    /** One that it is talking to, if any, since most pairs of machines never talk. */
+    private Machine peerOf(Machine victim, Machine otherwise) {
+        return victim.sockets().isEmpty() ? otherwise : pick(victim.sockets()).remote();
+    }
+
+    private Runnable pause(Machine victim) {
+        if (!victim.isUp()) {
+            return victim::start;
+        }
+        victim.loop().pause();
+        return victim.loop()::resume;
+    }
+
+    private Runnable slowLane(Machine victim) {
+        Lane lane = pick(List.of(Lane.values()));
+        victim.slowDown(lane, 1 + anyLengthMillis() / 4);
+        return () -> victim.slowDown(lane, 0);
+    }
+
+    private static Runnable restartAfter(Machine victim, Runnable fault) {
+        fault.run();
+        return victim::start;
+    }
+
+    private Runnable fillDisk(Machine victim) {
+        victim.leaveRoomFor(random.nextInt(2000));
+        return victim::freeDisk;
+    }
+
+    /** Spares one depot that is sound, since a fleet in which none is waits for an operator. */
+    private Runnable damageLog(Machine victim) {
+        Machine spared = fleet.machines().getFirst();
+        if (!victim.equals(spared) && spared.isUp() && spared.state() != ReplicaState.RESTORING) {
+            // It then comes back by way of another peer, which may never have had what was lost.
+            later(random.nextInt(60_000), fleet.network().separate(victim, peerOf(victim, spared)));
+            victim.damageLog();
+        }
+        return victim::start;
+    }
+
+    /** The backup is taken now, and goes back in when the fault ends. */
+    private Runnable backUp(Machine victim) {
+        DiskImage backup = victim.backUp();
+        return () -> {
+            victim.restore(backup);
+            victim.start();
+        };
+    }
+
+    private Runnable cloneDisk(Machine original) {
+        // Nobody dials a clone, so it needs peers of its own to dial.
+        boolean clonable = !original.settings().peers().isEmpty() && clones++ < MOST_CLONES;
+        return (clonable ? fleet.addClone(original) : original)::start;
+    }
+
+    private Runnable jumpWallClock(Machine victim) {
+        long hours = Duration.ofHours(random.nextInt(-12, 13)).toMillis();
+        victim.jumpWallClock(hours + random.nextInt(1000));
+        return () -> victim.jumpWallClock(random.nextBoolean() ? -hours : 0);
+    }
+
+    /** Some end before anyone notices, some outlast the ten seconds of silence, and some the log's retention. */
+    private int anyLengthMillis() {
+        return random.nextInt(pick(List.of(200, 3_000, 15_000, 60_000)));
+    }
+
+    private void later(int delayMillis, Runnable action) {
+        fleet.timeline().after(delayMillis, () -> {
+            if (!stopped) {
+                action.run();
+            }
+        });
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,186 @@
+package tideline.simulator.run;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import tideline.log.LogLimits;
+import tideline.simulator.world.Fleet;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.CatchUpMode;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
+
+/**
+ * One seed: a small fleet under load and faults, then healed. The seed also chooses the topology, the limits and which
+ * kinds of fault occur at all, since a run with every kind in it seldom stays calm long enough to get anywhere deep.
+ */
+final class RandomRun {
+    /** Which depots list which. The hub of a star lists nobody. */
+    private enum Topology {
+        MESH,
+        CHAIN,
+        ONE_WAY_RING,
+        STAR
+    }
+
+    private final Fleet fleet;
+    private final RandomGenerator random;
+    private final boolean logsAreRoomy;
+
+    /** Many trains, which all prefer the same depot, whose own link is narrow while the faults last. */
+    private final boolean isCrowded;
+
+    /** Halfway through an upgrade: some replicas speak only the oldest version of the protocol. */
+    private final boolean isMixed;
+
+    /** Never in a mixed fleet, where an old replica that falls below the reclaimed map is rightly served no more. */
+    private final boolean reclaims;
+
+    /** Some of the trains, or all, are told of each other. */
+    private final boolean hasNeighbours;
+
+    private RandomRun(Fleet fleet) {
+        this.fleet = fleet;
+        this.random = fleet.random();
+        this.logsAreRoomy = random.nextInt(3) == 0;
+        this.isCrowded = random.nextInt(8) == 0;
+        this.isMixed = random.nextInt(4) == 0;
+        this.reclaims = !isMixed && random.nextInt(3) > 0;
+        this.hasNeighbours = random.nextBoolean();
+    }
+
+    /** @throws Violation if a check fails */
+    static Fleet run(Fleet fleet) {
+        new RandomRun(fleet).run();
+        return fleet;
+    }
+
+    private void run() {
+        buildFleet();
+        if (isCrowded) {
+            beginWithAStorm();
+        }
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> !fault.needsShippedStore())
+                .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
+                .toList();
+        Nemesis nemesis = new Nemesis(fleet, faults);
+        nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
+        if (random.nextBoolean()) {
+            nemesis.lieInWait();
+        }
+        new FaultsUnderLoad(fleet).run(nemesis);
+    }
+
+    /** The other faults seldom leave a depot in peace for long enough to have a queue. */
+    private void beginWithAStorm() {
+        Machine depot = fleet.at("depot-1");
+        List<Runnable> exits = fleet.machines().stream()
+                .filter(machine -> machine.settings().role() == Role.TRAIN)
+                .map(fleet.network()::isolate)
+                .toList();
+        for (int batch = 0; batch < 10; batch++) {
+            fleet.runFor(Duration.ofMillis(300));
+            fleet.clients().write(depot, 25);
+        }
+        fleet.runFor(Duration.ofSeconds(2));
+        fleet.network().share(List.of(depot), oneOf(2, 5), oneOf(20, 500));
+        exits.forEach(Runnable::run);
+    }
+
+    private void buildFleet() {
+        fleet.network().setUsualRoute(new NetworkRoute(oneOf(1, 25, 100), oneOf(20, 10_000), oneOf(256, 65_536)));
+        int readBytes = oneOf(100, 1 << 20);
+        fleet.tune(new SyncTuning(
+                oneOf(2, 20, 1000),
+                readBytes,
+                oneOf(64, 1 << 16),
+                oneOf(0, 0, 0, 50_000),
+                oneOf(0, 8),
+                oneOf(1, 2, 4),
+                oneOf(0, 0, 45_000),
+                (long) readBytes * oneOf(0, 4, 16)));
+        fleet.prepareSnapshots(random.nextBoolean());
+        if (random.nextBoolean()) {
+            fleet.name("railway");
+        }
+        fleet.clients().use(oneOf(3, 12, 40), oneOf(4, 200));
+        List<String> depots = IntStream.rangeClosed(1, oneOf(1, 2, 2, 3, 3, 4, 5))
+                .mapToObj(number -> "depot-" + number)
+                .toList();
+        Topology topology = Topology.values()[random.nextInt(Topology.values().length)];
+        for (int i = 0; i < depots.size(); i++) {
+            List<String> peers = new ArrayList<>(peersOf(i, depots, topology));
+            peers.remove(depots.get(i));
+            chooseNextMachine();
+            describe(fleet.addDepot(depots.get(i), peers.toArray(String[]::new)));
+        }
+        int trains = isCrowded ? 6 : hasNeighbours ? random.nextInt(2, 7) : random.nextInt(1, 5);
+        boolean allMeet = random.nextBoolean();
+        for (int train = trains; train > 0; train--) {
+            List<String> preferred = new ArrayList<>(depots);
+            if (!isCrowded) {
+                Collections.shuffle(preferred, random);
+                preferred = preferred.subList(0, 1 + random.nextInt(depots.size()));
+            }
+            boolean isOld = chooseNextMachine();
+            fleet.neighbours(hasNeighbours && !isOld ? anyNeighbours(trains, allMeet) : List.of());
+            describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
+        }
+    }
+
+    private static List<String> peersOf(int depot, List<String> depots, Topology topology) {
+        int last = depots.size() - 1;
+        return switch (topology) {
+            case MESH -> depots;
+            case CHAIN -> depots.subList(Math.max(0, depot - 1), Math.min(depot + 1, last) + 1);
+            case ONE_WAY_RING -> List.of(depots.get(depot == last ? 0 : depot + 1));
+            case STAR -> List.of(depots.getLast());
+        };
+    }
+
+    /** Some lists are one-sided, some are empty, and now and then an operator has put a depot in one. */
+    private List<String> anyNeighbours(int trains, boolean allMeet) {
+        List<String> neighbours = new ArrayList<>();
+        IntStream.rangeClosed(1, trains)
+                .filter(_ -> allMeet || random.nextInt(5) < 2)
+                .forEach(number -> neighbours.add("train-" + number));
+        if (random.nextInt(20) == 0) {
+            neighbours.add("depot-1");
+        }
+        return neighbours;
+    }
+
+    /** Returns whether it is of the oldest release. */
+    private boolean chooseNextMachine() {
+        fleet.limitLogs(anyLimits());
+        fleet.reclaimAfter(reclaims ? oneOf(0, 2_000, 2_000, 10_000, 10_000) : ReplicaSettings.NEVER);
+        fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
+        boolean isOld = isMixed && random.nextBoolean();
+        fleet.speak(isOld ? ProtocolVersions.OLDEST : ProtocolVersions.NEWEST);
+        return isOld;
+    }
+
+    /** So small that the log is being truncated for most of the run. */
+    private LogLimits anyLimits() {
+        return new LogLimits(
+                oneOf(10_000, 10_000, 30_000, 600_000),
+                logsAreRoomy ? 1 << 30 : oneOf(LogOverflowWatch.TINY_LOG_BYTES, 20_000, 1 << 30),
+                oneOf(500, 4_000));
+    }
+
+    private void describe(Machine machine) {
+        fleet.tell(() -> machine.settings() + " " + machine.limits());
+    }
+
+    private int oneOf(int... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,59 @@
+package tideline.simulator.run;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.MilestoneCounts;
+import tideline.simulator.world.Fleet;
+
+/** The two kinds of random run. */
+public enum Simulation {
+    /** Many shapes of fleet, quickly, with a stand-in for the store. */
+    PROTOCOL(200),
+    /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
+    STORE(1_000);
+
+    private static final Set<Milestone> SHARED = EnumSet.of(
+            Milestone.SNAPSHOT_INSTALLED,
+            Milestone.SNAPSHOT_RESUMED,
+            Milestone.COMPACTED_INSTALLED,
+            Milestone.TRANSFER_CONTINUED,
+            Milestone.TAIL_FETCHED,
+            Milestone.RECLAIMED,
+            Milestone.SNAPSHOT_JOINED,
+            Milestone.TRANSFER_STALE,
+            Milestone.POWER_CUT_MID_WRITE,
+            Milestone.WRITE_REFUSED);
+
+    /** With this many, a milestone that was never reached means that the simulator has lost its teeth. */
+    public final int enoughSeeds;
+
+    Simulation(int enoughSeeds) {
+        this.enoughSeeds = enoughSeeds;
+    }
+
+    /** @throws Violation if a check fails */
+    public Fleet run(Fleet fleet) {
+        return this == STORE ? StoreRun.run(fleet) : RandomRun.run(fleet);
+    }
+
+    /** The milestones that this kind of run should reach, and that these runs did not. */
+    public List<Milestone> missedBy(MilestoneCounts milestones) {
+        return Stream.of(Milestone.values())
+                .filter(this::shouldReach)
+                .filter(milestone -> milestones.of(milestone) == 0)
+                .toList();
+    }
+
+    private boolean shouldReach(Milestone milestone) {
+        return this == STORE
+                ? milestone.needsShippedStore() || SHARED.contains(milestone)
+                : !milestone.needsShippedStore();
+    }
+
+    String command() {
+        return this == STORE ? "bin/tideline simulate --store" : "bin/tideline simulate";
+    }
+}

@@ -1,0 +1,274 @@
+package tideline.simulator.store;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.clock.TickRanges;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.merge.RecordState;
+import tideline.simulator.audit.AuditedStore;
+import tideline.simulator.audit.StoreImage;
+import tideline.simulator.model.Ledger;
+import tideline.simulator.model.StoreContents;
+import tideline.simulator.model.Violation;
+import tideline.simulator.model.WriteSet;
+import tideline.store.api.PreparedSnapshot;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotCost;
+import tideline.store.api.SnapshotInstaller;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.View;
+
+/**
+ * Stands in for RocksDB, with the shipped merge rules. Whatever a reader could see passes through here, so this is
+ * where it is held against the {@link Ledger}: each write once, as it was made, and never without its past.
+ */
+public final class MemoryStore implements AuditedStore {
+    private static final int MOST_UNFLUSHED_WRITES = 100;
+    private static final int PREPARED_CHUNKS_PER_LOSS = 50;
+
+    private final Ledger ledger;
+    private final Lineage lineage;
+    private final long batchLimitBytes;
+    private final Runnable touchDisk;
+    private final CheckedWritePreparer standings;
+    private StoreContents shown;
+    private StoreContents flushed;
+    private int openSnapshots;
+    private boolean preparesSnapshots;
+    private int preparedChunksRead;
+
+    /** @param touchDisk throws if the disk is full or the power has gone */
+    public MemoryStore(Ledger ledger, Lineage lineage, StoreContents onDisk, long batchLimitBytes, Runnable touchDisk) {
+        this.ledger = ledger;
+        this.lineage = lineage;
+        this.batchLimitBytes = batchLimitBytes;
+        this.touchDisk = touchDisk;
+        this.standings = new CheckedWritePreparer(ledger, lineage);
+        this.shown = onDisk;
+        this.flushed = onDisk;
+    }
+
+    @Override
+    public StoreContents shown() {
+        return shown;
+    }
+
+    @Override
+    public WriteSet flushedWrites() {
+        return flushed.writes();
+    }
+
+    /** Nothing is left to check, since each change is checked as it is made. */
+    @Override
+    public void audit() {}
+
+    /** RocksDB also flushes when it sees fit. */
+    @Override
+    public StoreImage image(RandomGenerator random) {
+        return new StoreImage.InMemory(random.nextInt(4) == 0 ? shown : flushed);
+    }
+
+    @Override
+    public int openSnapshots() {
+        return openSnapshots;
+    }
+
+    @Override
+    public ClockMap applied() {
+        return shown.applied();
+    }
+
+    @Override
+    public ClockMap flushed() {
+        return flushed.applied();
+    }
+
+    @Override
+    public View view() {
+        return shown;
+    }
+
+    @Override
+    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
+        flushIfCrowded();
+        List<Write> writes = standings.prepare(shown, choose.apply(shown), writer, first, wallMillis);
+        ledger.propose(writes, writer, shown.writes());
+        return writes;
+    }
+
+    @Override
+    public void applyLocal(List<Write> writes, List<TickRanges> spans) {
+        show(writes, spans);
+    }
+
+    @Override
+    public void apply(List<Block> blocks) {
+        long bytesBeforeLast = blocks.stream()
+                .limit(blocks.size() - 1L)
+                .mapToLong(Block::rawBytes)
+                .sum();
+        Violation.unless(bytesBeforeLast < batchLimitBytes, "the store was given more than it can hold at once");
+        flushIfCrowded();
+        show(
+                blocks.stream().flatMap(block -> block.writes().stream()).toList(),
+                blocks.stream().map(Block::ranges).toList());
+    }
+
+    @Override
+    public long batchLimitBytes() {
+        return batchLimitBytes;
+    }
+
+    @Override
+    public void flush() {
+        touchDisk.run();
+        sweep(_ -> true);
+    }
+
+    @Override
+    public ClockMap reclaimed() {
+        return shown.reclaimed();
+    }
+
+    /** Sweeps only some records now, and the rest at the next flush. */
+    @Override
+    public void reclaim(ClockMap map) {
+        touchDisk.run();
+        WriteSet removers = ledger.claimedBy(map);
+        ledger.requireWithin(removers, shown.writes(), "tombstones are reclaimed that are not applied");
+        removers.numbers()
+                .forEach(number -> ledger.requireWithin(ledger.pastOf(number), removers, "a reclaimed map has a hole"));
+        shown = new StoreContents(
+                shown.records(),
+                shown.applied(),
+                shown.highestStamp(),
+                shown.writes(),
+                shown.reclaimed().join(map, lineage));
+        sweep(key -> (key.hashCode() + removers.size()) % 3 != 0);
+        requireSound();
+    }
+
+    @Override
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
+        openSnapshots++;
+        return new MemorySnapshot(shown, base, fromKey, lineage, () -> openSnapshots--);
+    }
+
+    @Override
+    public SnapshotCost estimateSnapshot(ClockMap base) {
+        long sizeBytes = 0;
+        try (SnapshotReader reader = readSnapshot(base)) {
+            for (SnapshotChunk chunk = reader.nextChunk(); chunk != null; chunk = reader.nextChunk()) {
+                sizeBytes += chunk.bytes().length;
+            }
+        }
+        return new SnapshotCost(sizeBytes, 0);
+    }
+
+    /** Of what was last flushed, so that it is out of date as a real one is. */
+    @Override
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+        if (!preparesSnapshots || !new CausalContext(lineage, base).covers(reclaimed())) {
+            return null;
+        }
+        openSnapshots++;
+        return new MemoryPreparedSnapshot(
+                new MemorySnapshot(flushed, base, fromKey, lineage, () -> openSnapshots--),
+                () -> ++preparedChunksRead % PREPARED_CHUNKS_PER_LOSS == 0);
+    }
+
+    @Override
+    public void prepareSnapshots(boolean prepares) {
+        preparesSnapshots = prepares;
+    }
+
+    @Override
+    public SnapshotInstaller stageSnapshot(ClockMap held) {
+        openSnapshots++;
+        return new MemoryInstaller(this, ledger, lineage, held, () -> openSnapshots--);
+    }
+
+    @Override
+    public void close() {}
+
+    /** Replaces a record behind the replica's back, as a bug would. */
+    public void plant(Key key, RecordState wrong) {
+        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        records.put(key, wrong);
+        shown = shown.with(records);
+    }
+
+    /** Fails unless the records are what the writes shown add up to, by whatever way they came. */
+    void requireSound() {
+        Violation.unless(
+                StoreContents.visible(shown.records()).equals(StoreContents.visible(ledger.fold(shown.writes()))),
+                "the records are not what their writes add up to");
+    }
+
+    private void sweep(Predicate<Key> isReached) {
+        if (!shown.reclaimed().isEmpty()) {
+            CausalContext removers = new CausalContext(lineage, shown.reclaimed());
+            SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+            records.replaceAll((key, state) -> isReached.test(key) ? state.reclaiming(removers) : state);
+            records.values().removeIf(RecordState::isEmpty);
+            shown = shown.with(records);
+        }
+        flushed = shown;
+    }
+
+    private void flushIfCrowded() {
+        if (shown.writes().size() - flushed.writes().size() > MOST_UNFLUSHED_WRITES) {
+            flush();
+        }
+    }
+
+    private void show(List<Write> writes, List<TickRanges> spans) {
+        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        WriteSet merged = shown.writes();
+        long highestStamp = shown.highestStamp();
+        for (Write write : writes) {
+            int number = ledger.numberOf(write);
+            Violation.unless(!merged.contains(number), "%s is applied twice", write.tag());
+            ledger.requireWithin(ledger.pastOf(number), merged, "a write is shown without writes that it followed");
+            merged = merged.plus(number);
+            records.merge(write.key(), RecordState.of(write), RecordState::merge);
+            highestStamp = Math.max(highestStamp, write.stamp());
+        }
+        ClockMap applied = shown.applied();
+        for (TickRanges span : spans) {
+            applied = applied.advance(span);
+        }
+        shown = new StoreContents(records, applied, highestStamp, merged, shown.reclaimed());
+    }
+
+    void touchDisk() {
+        touchDisk.run();
+    }
+
+    /** @param leftOut the writes that it needs the store to have */
+    void install(StoreContents snapshot, WriteSet leftOut) {
+        ledger.requireWithin(leftOut, shown.writes(), "a snapshot left out writes that are not applied");
+        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        snapshot.records().forEach((key, state) -> records.merge(key, state, RecordState::merge));
+        shown = new StoreContents(
+                records,
+                shown.applied().join(snapshot.applied(), lineage),
+                Math.max(shown.highestStamp(), snapshot.highestStamp()),
+                shown.writes().plus(snapshot.writes()),
+                shown.reclaimed().join(snapshot.reclaimed(), lineage));
+        flushed = shown;
+        requireSound();
+    }
+}

@@ -1,0 +1,2 @@
+/** Virtual time, and the threads of a process as events upon it. */
+package tideline.simulator.time;

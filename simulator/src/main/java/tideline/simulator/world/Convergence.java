@@ -1,0 +1,76 @@
+package tideline.simulator.world;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import tideline.record.Merged;
+import tideline.simulator.model.StoreContents;
+import tideline.simulator.model.Violation;
+import tideline.simulator.model.WriteSet;
+import tideline.sync.model.ReplicaState;
+
+/** The checks that end a run: promise 4, and what should follow it. */
+public record Convergence(Fleet fleet) {
+    private static final Duration PROMISED = Duration.ofSeconds(60);
+    private static final Duration SETTLING = Duration.ofSeconds(12);
+
+    /**
+     * Within a minute, every replica must show every write that any surviving disk holds, with the same records, and
+     * know that it is current.
+     */
+    public void require() {
+        long deadline = fleet.nowMillis() + PROMISED.toMillis();
+        for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
+            Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
+            fleet.runFor(Duration.ofMillis(250));
+        }
+        WriteSet all = survivingWrites();
+        List<Merged> expected = StoreContents.visible(fleet.ledger().fold(all));
+        for (Machine machine : fleet.machines()) {
+            List<Merged> records =
+                    StoreContents.visible(machine.process().store().shown().records());
+            Violation.unless(records.equals(expected), "%s holds %s, not %s", machine, records, expected);
+        }
+        fleet.clients().requireNoneRefused(all);
+    }
+
+    void requireNothingLost() {
+        fleet.ledger().requireWithin(fleet.clients().saved(), survivingWrites(), "acknowledged writes are lost");
+    }
+
+    /** A fleet that has converged must fall quiet: a loop of requests or redials would otherwise go unnoticed. */
+    public void requireRest() {
+        fleet.runFor(SETTLING);
+        long verdictsBefore = fleet.milestones().verdicts();
+        fleet.runFor(Duration.ofSeconds(3));
+        Violation.unless(
+                fleet.milestones().verdicts() == verdictsBefore, "verdicts are still being given at rest:%n%s", fleet);
+        unsettled().ifPresent(problem -> {
+            throw new Violation("at rest, %s:%n%s".formatted(problem, fleet));
+        });
+    }
+
+    public boolean allSayCurrent() {
+        return fleet.machines().stream().allMatch(machine -> machine.isUp() && machine.state() == ReplicaState.CURRENT);
+    }
+
+    /** What is still amiss, if anything. */
+    private Optional<String> unsettled() {
+        WriteSet all = survivingWrites();
+        if (!fleet.machines().stream()
+                .allMatch(machine -> machine.isUp() && machine.shown().equals(all))) {
+            return Optional.of("replicas differ");
+        }
+        if (!allSayCurrent()) {
+            return Optional.of("not all say current");
+        }
+        if (!fleet.machines().stream().allMatch(machine -> machine.status().unsentWrites() == 0)) {
+            return Optional.of("some writes are said to be unsent");
+        }
+        return fleet.clients().allAnswered() ? Optional.empty() : Optional.of("a write has no answer");
+    }
+
+    private WriteSet survivingWrites() {
+        return WriteSet.union(fleet.machines().stream().map(Machine::held).toList());
+    }
+}

@@ -1,0 +1,302 @@
+package tideline.simulator.world;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tideline.log.LogLimits;
+import tideline.simulator.audit.StoreImage;
+import tideline.simulator.model.Ledger;
+import tideline.simulator.model.MilestoneCounts;
+import tideline.simulator.model.Violation;
+import tideline.simulator.time.Timeline;
+import tideline.sync.model.CatchUpMode;
+import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
+
+/** A simulated world, all of it decided by one seed: machines, the network between them, clients, and the ledger. */
+public final class Fleet {
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private final RandomGenerator random;
+    private final Timeline timeline = new Timeline();
+    private final VirtualNetwork network;
+    private final Ledger ledger = new Ledger();
+    private final MilestoneCounts milestones = new MilestoneCounts();
+    private final Clients clients;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Machine> byAddress = new HashMap<>();
+    private LogLimits limits = new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 4096);
+    private @Nullable String fleetName;
+    private List<String> neighbours = List.of();
+    private CatchUpMode trainsCatchUp = CatchUpMode.AUTO;
+    private long reclaimAfterMillis = ReplicaSettings.NEVER;
+    private boolean preparesSnapshots;
+    private @Nullable Path storesFolder;
+    private StoreRunFocus focus = StoreRunFocus.NONE;
+    private int stores;
+    private int[] batchLimitsBytes = {200, 1 << 20};
+    private boolean narrating;
+    private SyncTuning tuning = SyncTuning.DEFAULT;
+    private int linkVersion = ProtocolVersions.NEWEST;
+    private BiConsumer<Machine, ReplicaEvent> listener = (_, event) -> milestones.count(event);
+
+    public Fleet(long seed) {
+        random = new SplittableRandom(seed);
+        network = new VirtualNetwork(timeline, random);
+        clients = new Clients(this);
+    }
+
+    /** For the machines that are added from now on. */
+    public void limitLogs(LogLimits limits) {
+        this.limits = limits;
+    }
+
+    /** For the machines that are added from now on. */
+    public void tune(SyncTuning tuning) {
+        this.tuning = tuning;
+    }
+
+    /** The newest version of the protocol that is spoken by the machines that are added from now on. */
+    public void speak(int version) {
+        linkVersion = version;
+    }
+
+    /** For the trains that are added from now on, each of which leaves itself out. */
+    public void neighbours(List<String> addresses) {
+        neighbours = addresses;
+    }
+
+    /** For the trains that are added from now on. */
+    public void catchUp(CatchUpMode mode) {
+        trainsCatchUp = mode;
+    }
+
+    /** For the machines that are added from now on. */
+    public void reclaimAfter(long millis) {
+        reclaimAfterMillis = millis;
+    }
+
+    /** Whether the processes that start from now on keep snapshots prepared. */
+    public void prepareSnapshots(boolean prepares) {
+        preparesSnapshots = prepares;
+    }
+
+    /** Blank disks get the shipped store from now on, each in a folder below this one. */
+    public void keepStoresIn(Path folder, StoreRunFocus focus) {
+        storesFolder = folder;
+        this.focus = focus;
+    }
+
+    StoreRunFocus focus() {
+        return focus;
+    }
+
+    StoreImage newStore() {
+        return storesFolder == null
+                ? new StoreImage.Blank()
+                : new StoreImage.InFolder(storesFolder.resolve("store-" + stores++));
+    }
+
+    /** How much the stores of the processes that start from now on apply at once. Otherwise each draws its own. */
+    public void limitBatches(int bytes) {
+        batchLimitsBytes = new int[] {bytes};
+    }
+
+    int drawBatchLimitBytes() {
+        return batchLimitsBytes[random.nextInt(batchLimitsBytes.length)];
+    }
+
+    boolean preparesSnapshots() {
+        return preparesSnapshots;
+    }
+
+    /** As an operator may, for the machines that are added from now on. */
+    public void name(String name) {
+        fleetName = name;
+    }
+
+    /** Tells the listener of every event that a replica reports. */
+    public void listen(BiConsumer<Machine, ReplicaEvent> listener) {
+        this.listener = this.listener.andThen(listener);
+    }
+
+    /** Prints the story of the run as it goes: faults, and what the replicas report. */
+    public void narrate() {
+        narrating = true;
+        listen((machine, event) -> tell(() -> machine + ": " + event.describe()));
+    }
+
+    public void tell(Supplier<String> line) {
+        if (narrating) {
+            System.out.printf("%7d  %s%n", nowMillis(), line.get());
+        }
+    }
+
+    void note(Machine machine, ReplicaEvent event) {
+        listener.accept(machine, event);
+    }
+
+    public Machine addDepot(String name, String... peers) {
+        return add(name, Role.DEPOT, CatchUpMode.EXACT, peers);
+    }
+
+    public Machine addTrain(String name, String... depots) {
+        return add(name, Role.TRAIN, trainsCatchUp, depots);
+    }
+
+    /** A replica on an empty disk, which starts once time does.  */
+    public Machine add(ReplicaSettings settings) {
+        Machine machine = build(settings);
+        forward(Objects.requireNonNull(settings.address()), machine);
+        timeline.after(0, machine::start);
+        return machine;
+    }
+
+    /** Whoever dials this address now reaches this machine. */
+    public void forward(String address, Machine machine) {
+        byAddress.put(address, machine);
+    }
+
+    /** Starts a second replica on a copy of another's disk, under the same name. Nobody dials it. */
+    public Machine addClone(Machine original) {
+        Machine clone = build(original.settings());
+        clone.restore(original.backUp());
+        clone.start();
+        return clone;
+    }
+
+    /** The machine is lost for good. */
+    public void scrap(Machine machine) {
+        machine.cutPower();
+        machines.remove(machine);
+    }
+
+    public void runFor(Duration time) {
+        timeline.runUntil(() -> false, time.toMillis());
+    }
+
+    /** Stops at the very step that reaches the goal. */
+    public void runUntil(BooleanSupplier goal) {
+        Violation.unless(timeline.runUntil(goal, PATIENCE.toMillis()), "waited in vain:%n%s", this);
+    }
+
+    public void endFaults() {
+        network.heal();
+        machines.forEach(Machine::repair);
+    }
+
+    /** Ends all faults, and requires convergence. */
+    public void converge() {
+        endFaults();
+        convergence().require();
+    }
+
+    /** As {@link #converge}, for a run in which no disk took the only copy of a write with it. */
+    public void convergeWithNothingLost() {
+        converge();
+        convergence().requireNothingLost();
+    }
+
+    public Convergence convergence() {
+        return new Convergence(this);
+    }
+
+    public Machine at(String address) {
+        return Objects.requireNonNull(byAddress.get(address), address);
+    }
+
+    public Machine anyMachine() {
+        return machines.get(random.nextInt(machines.size()));
+    }
+
+    public List<Machine> machinesThatAre(Role role) {
+        return machines.stream()
+                .filter(machine -> machine.settings().role() == role)
+                .toList();
+    }
+
+    /** These trains lose every depot, but not each other. Returns what undoes it. */
+    public Runnable cutOffFromDepots(List<Machine> trains) {
+        List<Runnable> undo = new ArrayList<>();
+        machinesThatAre(Role.DEPOT).forEach(depot -> trains.forEach(train -> undo.add(network.separate(train, depot))));
+        return () -> undo.forEach(Runnable::run);
+    }
+
+    public List<Machine> machines() {
+        return machines;
+    }
+
+    public long nowMillis() {
+        return timeline.nowMillis();
+    }
+
+    public RandomGenerator random() {
+        return random;
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    public VirtualNetwork network() {
+        return network;
+    }
+
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    public Clients clients() {
+        return clients;
+    }
+
+    public MilestoneCounts milestones() {
+        return milestones;
+    }
+
+    /** What each of the first few replicas says of itself, for a failure's message. */
+    @Override
+    public String toString() {
+        return machines.stream().limit(12).map(Machine::describe).collect(joining("\n"));
+    }
+
+    private Machine add(String name, Role role, CatchUpMode mode, String... peers) {
+        return add(new ReplicaSettings(
+                name,
+                role,
+                name,
+                List.of(peers),
+                role == Role.TRAIN
+                        ? neighbours.stream()
+                                .filter(other -> !other.equals(name))
+                                .toList()
+                        : List.of(),
+                fleetName,
+                mode,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                ProtocolVersions.OLDEST));
+    }
+
+    private Machine build(ReplicaSettings settings) {
+        Machine machine = new Machine(this, network.nextNumber(), settings, limits);
+        machines.add(machine);
+        return machine;
+    }
+}

@@ -1,0 +1,313 @@
+package tideline.simulator.world;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tideline.base.disk.DiskFullException;
+import tideline.log.LogLimits;
+import tideline.simulator.audit.StoreImage;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.Violation;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.time.VirtualLoop;
+import tideline.sync.Replica;
+import tideline.sync.host.Lane;
+import tideline.sync.host.Processors;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.ReplicaStatus;
+import tideline.testkit.MemoryDisk;
+import tideline.testkit.PowerCut;
+
+/** A computer with a disk and a wall clock, on which one replica's processes live and die. */
+public final class Machine implements VirtualLoop.Hardware, Processors {
+    private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+    private static final int LONGEST_RESTART_MILLIS = 3000;
+
+    private final Fleet fleet;
+    private final RandomGenerator random;
+    private final int number;
+    private final LogLimits limits;
+    private final List<Socket> sockets = new ArrayList<>();
+    private final int[] slowestMillis = new int[Lane.values().length];
+    private ReplicaSettings settings;
+    private DiskImage image = DiskImage.blank();
+    private @Nullable SimulatedProcess process;
+    private long wallSkewMillis;
+    private int applyMillis;
+    private long usedMillis;
+    private boolean syncMayFail;
+    private boolean diskIsLimited;
+    private long diskLimitedUntilMillis = -1;
+
+    Machine(Fleet fleet, int number, ReplicaSettings settings, LogLimits limits) {
+        this.fleet = fleet;
+        this.random = fleet.random();
+        this.number = number;
+        this.settings = settings;
+        this.limits = limits;
+    }
+
+    /** Does nothing if the replica is running. */
+    public void start() {
+        if (process == null) {
+            SimulatedProcess starting = new SimulatedProcess(fleet, this, image);
+            process = starting;
+            execute(() -> {
+                try {
+                    if (!starting.open()) {
+                        kill();
+                        image = image.withoutStore();
+                        restartSoon();
+                    }
+                } catch (DiskFullException _) {
+                    // Making a new log, or finishing an install, takes room. The process exits, and is tried again.
+                    kill();
+                    restartSoon();
+                }
+            });
+        }
+    }
+
+    /** As {@code kill -9}: what was written but not synced is still there, until a later power cut. */
+    public void kill() {
+        stop(false);
+        image.disk().disarm();
+    }
+
+    /** Restarts the replica as a release that speaks up to this version of the protocol. */
+    public void restartSpeaking(int version) {
+        restartWith(settings.withLinkVersion(version));
+    }
+
+    public void restartWith(ReplicaSettings changed) {
+        kill();
+        settings = changed;
+        start();
+    }
+
+    public void cutPower() {
+        stop(true);
+        image.disk().crash(random);
+    }
+
+    /** The power will go in the middle of some work, after this many more operations on the disk. */
+    public void cutPowerAfter(int diskOperations) {
+        image.disk().failAfter(diskOperations);
+    }
+
+    public void failNextSync() {
+        syncMayFail = true;
+        image.disk().failNextSync();
+    }
+
+    public void damageLog() {
+        kill();
+        image = image.withLogDamaged(fleet.ledger(), random);
+    }
+
+    public void spoilCache() {
+        kill();
+        if (image.store() instanceof StoreImage.InFolder store) {
+            store.spoilCache(random);
+        }
+    }
+
+    public DiskImage backUp() {
+        return current().copy();
+    }
+
+    /** Stops the replica, and swaps its disk for another. */
+    public void restore(DiskImage backup) {
+        cutPower();
+        image = backup.copy();
+    }
+
+    public void leaveRoomFor(long bytes) {
+        diskIsLimited = true;
+        image.disk().capacity(image.disk().usedBytes() + bytes);
+    }
+
+    public void freeDisk() {
+        diskLimitedUntilMillis = diskIsLimited ? fleet.nowMillis() : diskLimitedUntilMillis;
+        diskIsLimited = false;
+        image.disk().capacity(Long.MAX_VALUE);
+    }
+
+    boolean diskWasLimitedSince(long millis) {
+        return diskIsLimited || diskLimitedUntilMillis >= millis;
+    }
+
+    public void jumpWallClock(long byMillis) {
+        wallSkewMillis += byMillis;
+    }
+
+    public void slowDown(Lane lane, int upToMillis) {
+        slowestMillis[lane.ordinal()] = upToMillis;
+    }
+
+    /** From now on each batch of remote writes keeps its one core busy for this long. */
+    public void weakenCore(int millisForABatch) {
+        applyMillis = millisForABatch;
+    }
+
+    /** Ends every fault but a wrong wall clock. */
+    void repair() {
+        freeDisk();
+        image.disk().disarm();
+        Arrays.fill(slowestMillis, 0);
+        start();
+        // One that had to throw its store away starts again by itself.
+        if (isUp()) {
+            loop().resume();
+        }
+    }
+
+    @Override
+    public long wallMillis() {
+        return EPOCH_MILLIS + fleet.nowMillis() + wallSkewMillis;
+    }
+
+    @Override
+    public int count() {
+        return 1;
+    }
+
+    @Override
+    public long usedMillis() {
+        return usedMillis;
+    }
+
+    @Override
+    public long laneDelayMillis(Lane lane) {
+        if (lane == Lane.APPLY && applyMillis > 0) {
+            usedMillis += applyMillis;
+            return applyMillis;
+        }
+        int slowest = slowestMillis[lane.ordinal()];
+        return random.nextInt(
+                slowest > 0 ? slowest : random.nextInt(20) == 0 ? VirtualLoop.LONGEST_USUAL_DELAY_MILLIS : 5);
+    }
+
+    @Override
+    public void execute(Runnable step) {
+        try {
+            SimulatedProcess running = process();
+            running.auditState();
+            step.run();
+            if (!running.hasEnded()) {
+                running.storageAudit().check();
+                running.auditState();
+            }
+        } catch (PowerCut _) {
+            fleet.milestones().count(Milestone.POWER_CUT_MID_WRITE);
+            cutPower();
+            restartSoon();
+        } catch (RuntimeException | Violation failure) {
+            if (!(syncMayFail && isFailedSync(failure))) {
+                throw new Violation("%s at %d ms: %s".formatted(this, fleet.nowMillis(), failure), failure);
+            }
+            fleet.milestones().count(Milestone.FAILED_SYNC);
+            kill();
+            restartSoon();
+        }
+    }
+
+    public boolean isUp() {
+        return process != null;
+    }
+
+    public SimulatedProcess process() {
+        return Objects.requireNonNull(process, "the replica is not running");
+    }
+
+    public VirtualLoop loop() {
+        return process().loop();
+    }
+
+    public Replica replica() {
+        return process().replica();
+    }
+
+    public ReplicaState state() {
+        return replica().state();
+    }
+
+    public ReplicaStatus status() {
+        return replica().status();
+    }
+
+    public WriteSet held() {
+        return process == null ? image.held() : process.held();
+    }
+
+    public WriteSet shown() {
+        return process().store().shown().writes();
+    }
+
+    public MemoryDisk disk() {
+        return image.disk();
+    }
+
+    int number() {
+        return number;
+    }
+
+    public ReplicaSettings settings() {
+        return settings;
+    }
+
+    public LogLimits limits() {
+        return limits;
+    }
+
+    public List<Socket> sockets() {
+        return sockets;
+    }
+
+    String describe() {
+        if (!isUp()) {
+            return this + " is down";
+        }
+        ReplicaStatus status = status();
+        List<String> links = status.links().stream()
+                .filter(ReplicaStatus.Link::up)
+                .map(link ->
+                        link.peer() + ":" + (link.streaming() ? link.incoming().verdict() : "standby"))
+                .toList();
+        return "%s is %s, holds %d, shows %d, has %d unsent, and links %s"
+                .formatted(this, status.state(), held().size(), shown().size(), status.unsentWrites(), links);
+    }
+
+    @Override
+    public String toString() {
+        return settings.name();
+    }
+
+    private DiskImage current() {
+        return process == null ? image : process.image();
+    }
+
+    private void stop(boolean silently) {
+        image = current();
+        if (process != null) {
+            process.end();
+            process = null;
+        }
+        syncMayFail = false;
+        List.copyOf(sockets).forEach(socket -> socket.abandon(silently));
+    }
+
+    private void restartSoon() {
+        fleet.timeline().after(random.nextInt(LONGEST_RESTART_MILLIS), this::start);
+    }
+
+    /** The failure itself, or the log's refusal to go on after it. */
+    private static boolean isFailedSync(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof UncheckedIOException || isFailedSync(failure.getCause()));
+    }
+}

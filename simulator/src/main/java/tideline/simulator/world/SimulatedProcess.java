@@ -1,0 +1,170 @@
+package tideline.simulator.world;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import tideline.base.disk.DiskFullException;
+import tideline.clock.Lineage;
+import tideline.log.Log;
+import tideline.log.SalvagedLog;
+import tideline.simulator.audit.AuditedStore;
+import tideline.simulator.audit.PeerClaims;
+import tideline.simulator.audit.StateAudit;
+import tideline.simulator.audit.StorageAudit;
+import tideline.simulator.audit.StoreImage;
+import tideline.simulator.model.StoreContents;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.store.MemoryStore;
+import tideline.simulator.time.VirtualLoop;
+import tideline.sync.Replica;
+import tideline.sync.host.Connection;
+import tideline.sync.host.Host;
+import tideline.sync.host.Revocations;
+import tideline.sync.host.Storage;
+import tideline.sync.model.ReplicaEvent;
+import tideline.testkit.MemoryDisk;
+
+/** One run of a replica, from its start to its death: the shipped code, wired to a simulated machine and audited. */
+public final class SimulatedProcess {
+    private final Fleet fleet;
+    private final Machine machine;
+    private final DiskImage atStart;
+    private final Lineage lineage = new Lineage();
+    private final VirtualLoop loop;
+    private final AuditedStore store;
+    private final StateAudit stateAudit;
+    private @Nullable Log log;
+    private @Nullable StorageAudit storageAudit;
+    private @Nullable Replica replica;
+    private WriteSet saved = WriteSet.EMPTY;
+    private boolean ended;
+
+    SimulatedProcess(Fleet fleet, Machine machine, DiskImage atStart) {
+        this.fleet = fleet;
+        this.machine = machine;
+        this.atStart = atStart;
+        loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
+        store = switch (atStart.store() instanceof StoreImage.Blank ? fleet.newStore() : atStart.store()) {
+            case StoreImage.Blank() -> inMemory(StoreContents.EMPTY);
+            case StoreImage.InMemory(var flushed) -> inMemory(flushed);
+            case StoreImage.InFolder(var folder) -> new ShippedStore(folder, fleet, machine, loop, lineage);
+        };
+        stateAudit = new StateAudit(fleet.ledger(), machine.settings(), atStart.neverRestored());
+    }
+
+    /** False if the store cannot be used with this log. */
+    boolean open() {
+        log = Log.open(atStart.disk(), lineage, machine.limits());
+        if (!lineage.knows(store.applied()) && !atStart.setAside().isEmpty()) {
+            return false;
+        }
+        store.prepareSnapshots(fleet.preparesSnapshots());
+        storageAudit = new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held());
+        Host host = new Host(
+                loop,
+                machine,
+                this::dial,
+                Revocations.NONE,
+                new SplittableRandom(fleet.random().nextLong()),
+                this::note);
+        List<SalvagedLog> salvage =
+                atStart.setAside().stream().map(SalvagedLog::new).toList();
+        replica = Replica.open(machine.settings(), host, new Storage(atStart.disk(), lineage, log, store, salvage));
+        storageAudit.check();
+        fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
+        store.startIndexes(log);
+        replica.start();
+        return true;
+    }
+
+    /** Time alone can make a state untrue, so this also runs before each step. */
+    void auditState() {
+        if (replica != null) {
+            stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
+        }
+    }
+
+    /** What would be on the disk if the process died now. */
+    DiskImage image() {
+        return new DiskImage(
+                atStart.disk(), store.image(fleet.random()), atStart.setAside(), held(), stateAudit.neverRestored());
+    }
+
+    void end() {
+        ended = true;
+        loop.kill();
+        store.close();
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    WriteSet held() {
+        return storageAudit == null ? atStart.held() : storageAudit.held();
+    }
+
+    /** The writes that this process has acknowledged. */
+    WriteSet saved() {
+        return saved;
+    }
+
+    void noteSaved(WriteSet writes) {
+        saved = saved.plus(writes);
+    }
+
+    WireTap tap(Machine peer) {
+        return new WireTap(fleet, this, machine, peer);
+    }
+
+    WriteSet backlogOwedByOthersThan(PeerClaims link) {
+        return stateAudit.backlogOwedByOthersThan(link, store.shown().writes(), fleet.nowMillis());
+    }
+
+    StateAudit stateAudit() {
+        return stateAudit;
+    }
+
+    StorageAudit storageAudit() {
+        return Objects.requireNonNull(storageAudit);
+    }
+
+    public VirtualLoop loop() {
+        return loop;
+    }
+
+    public Log log() {
+        return Objects.requireNonNull(log);
+    }
+
+    public AuditedStore store() {
+        return store;
+    }
+
+    Replica replica() {
+        return Objects.requireNonNull(replica);
+    }
+
+    private MemoryStore inMemory(StoreContents flushed) {
+        int batchLimitBytes = fleet.drawBatchLimitBytes();
+        return new MemoryStore(fleet.ledger(), lineage, flushed, batchLimitBytes, this::touchDisk);
+    }
+
+    private Connection dial(String address, Connection.Listener listener) {
+        return new Socket(fleet.network(), machine, fleet.at(address), listener);
+    }
+
+    /** The store shares the log's disk, and so its lack of room and its power cuts. */
+    private void touchDisk() {
+        MemoryDisk disk = atStart.disk();
+        disk.drawPower();
+        if (disk.usableBytes() == 0) {
+            throw new DiskFullException("the simulated store has no room");
+        }
+    }
+
+    private void note(ReplicaEvent event) {
+        fleet.note(machine, event);
+    }
+}

@@ -1,0 +1,133 @@
+package tideline.simulator.world;
+
+import java.util.Set;
+import java.util.stream.LongStream;
+import tideline.clock.Tag;
+import tideline.clock.TickRanges;
+import tideline.clock.Verdict;
+import tideline.record.block.Block;
+import tideline.simulator.audit.PeerClaims;
+import tideline.simulator.audit.TappedMessage;
+import tideline.simulator.model.Ledger;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.MilestoneCounts;
+import tideline.simulator.model.Violation;
+import tideline.simulator.model.WriteSet;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.Upstream;
+
+/**
+ * Reads all that passes one end of a connection. It holds what that replica serves against what the requester really
+ * held, and passes on what the replica is told to its {@link PeerClaims}.
+ */
+final class WireTap {
+    private final Ledger ledger;
+    private final MilestoneCounts milestones;
+    private final boolean isOnTrain;
+    private final boolean isToTrain;
+    private final String name;
+    private final SimulatedProcess process;
+    private final String peerName;
+    private final PeerClaims claims;
+
+    /** Codecs remember maps in both directions, so this one is put through all that the peer's is. */
+    private final Codec peersCodec = new Codec();
+
+    private WriteSet requesterHolds = WriteSet.EMPTY;
+
+    /** What both held at the verdict, and all that the stream has carried since. Later writes may cross on the way. */
+    private WriteSet shared = WriteSet.EMPTY;
+
+    WireTap(Fleet fleet, SimulatedProcess process, Machine machine, Machine peer) {
+        this.ledger = fleet.ledger();
+        this.milestones = fleet.milestones();
+        this.isOnTrain = machine.settings().role() == Role.TRAIN;
+        this.isToTrain = peer.settings().role() == Role.TRAIN;
+        this.name = machine.settings().name();
+        this.process = process;
+        this.peerName = peer.settings().name();
+        this.claims = process.stateAudit().listenTo(peer.settings().role());
+    }
+
+    TappedMessage sent(byte[] frame) {
+        Message message = peersCodec.decode(frame);
+        claims.said(message);
+        switch (message) {
+            case Message.VerdictReply reply -> checkVerdict(reply.verdict());
+            case Message.Writes writes -> writes.blocks().forEach(block -> checkIsMissing(Block.parse(block)));
+            case Message.Offer _, Message.Resume _, Message.EstimateWanted _ ->
+                Violation.unless(!(isOnTrain && isToTrain), "neighbours speak of snapshots");
+            case Message.TreePlace place
+            when place.offered() instanceof Upstream upstream ->
+                Violation.unless(
+                        Set.copyOf(upstream.path()).size() == upstream.path().size(),
+                        "a train follows itself: %s",
+                        upstream);
+            case Message.Heartbeat heartbeat -> {
+                checkUnsent(heartbeat.unsentWrites());
+                return new TappedMessage(
+                        message, process.storageAudit().inLog(), process.backlogOwedByOthersThan(claims));
+            }
+            default -> {}
+        }
+        return new TappedMessage(message, process.held(), WriteSet.EMPTY);
+    }
+
+    void receivedBytes(long nowMillis) {
+        claims.heardBytes(nowMillis);
+    }
+
+    void received(TappedMessage tapped, long nowMillis) {
+        if (tapped.message() instanceof Message.MapAnnouncement || tapped.message() instanceof Message.Request) {
+            peersCodec.encode(tapped.message());
+        }
+        if (tapped.message() instanceof Message.Request) {
+            requesterHolds = tapped.announced();
+        }
+        claims.heard(tapped, nowMillis);
+    }
+
+    void closed() {
+        claims.end();
+    }
+
+    private void checkVerdict(Verdict verdict) {
+        // The log may have been truncated earlier in this very step.
+        process.storageAudit().check();
+        if (verdict.kind() == Verdict.Kind.BELOW_CUTOFF) {
+            Violation.unless(
+                    !requesterHolds.containsAll(process.storageAudit().belowCutoff()), "a possible delta was refused");
+        }
+        shared = process.held().within(requesterHolds);
+        int missing = process.held().minus(requesterHolds).size();
+        Violation.unless(verdict.missingWrites() <= missing, "%s, but only %d are", verdict, missing);
+    }
+
+    private void checkUnsent(long said) {
+        int unsent = isOnTrain ? process.saved().minus(ledger.onDepot()).size() : 0;
+        Violation.unless(said >= unsent, "%d writes are said to be unsent, but no depot has %d", said, unsent);
+    }
+
+    /** A depot with many trains may leave a train's own few writes in a block that they all share. */
+    private void checkIsMissing(Block block) {
+        TickRanges ranges = block.ranges();
+        for (int i = 0; i < ranges.size(); i++) {
+            long clock = ranges.clock(i);
+            WriteSet sent = WriteSet.of(LongStream.rangeClosed(ranges.firstTick(i), ranges.lastTick(i))
+                    .mapToInt(tick -> ledger.numberOf(new Tag(clock, tick))));
+            WriteSet needless = sent.within(shared);
+            WriteSet echoed =
+                    needless.size() * 100 <= block.writeCount() ? ledger.writtenBy(peerName, needless) : WriteSet.EMPTY;
+            ledger.requireWithin(needless, echoed, "a delta carries writes that the requester has");
+            shared = shared.plus(sent);
+            if (isOnTrain
+                    && !isToTrain
+                    && !ledger.onDepot().containsAll(sent)
+                    && ledger.writtenBy(name, sent).isEmpty()) {
+                milestones.count(Milestone.DELIVERED_FOR_NEIGHBOUR);
+            }
+        }
+    }
+}

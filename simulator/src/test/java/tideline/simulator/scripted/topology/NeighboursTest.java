@@ -1,0 +1,199 @@
+package tideline.simulator.scripted.topology;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.scripted.Yard;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.SyncTuning;
+
+/** What a neighbour may stand in for, and what only a depot can. */
+class NeighboursTest extends Yard {
+    private Machine depot;
+
+    @RepeatedTest(SEEDS)
+    void twoTrainsAwayBeyondTheRetentionShareTheirWritesAndEitherDeliversBoths() {
+        depot = addDepotWithWitness();
+        List<Machine> trains = addYard(2, "depot-1");
+        fleet.cutOffFromDepots(trains);
+        keepWriting(depot, trains.get(0), trains.get(1));
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
+        save(trains.get(0), Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        fleet.runFor(ofSeconds(1));
+
+        assertNotNull(read(trains.get(1), "crack"));
+        assertEquals(ReplicaState.OFFLINE, trains.get(1).state());
+        fleet.network().heal();
+        fleet.scrap(trains.get(0));
+        finish();
+        assertEquals(0, depot.status().received().snapshots());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatWritesNothingStillKeepsItsNeighboursWritesForADepot() {
+        depot = addDepotWithWitness();
+        List<Machine> trains = addYard(2, "depot-1");
+        fleet.cutOffFromDepots(trains);
+        keepWriting(trains.get(0));
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
+        fleet.runFor(ofSeconds(1));
+        fleet.scrap(trains.get(0));
+        finish();
+
+        assertEquals(0, depot.status().received().snapshots());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNeighbourSatisfiesAWaitingClientButLeavesTheWriteUnsent() {
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        fleet.cutOffFromDepots(trains);
+        Machine writer = trains.getFirst();
+        save(writer, 1);
+        Tag tag = writer.process().log().extent().newest().heads().getFirst();
+        boolean[] isOnPeer = {false};
+        writer.loop().run(() -> writer.replica().whenOnPeer(tag, () -> isOnPeer[0] = true));
+        fleet.runFor(ofSeconds(1));
+
+        assertTrue(isOnPeer[0]);
+        assertEquals(1, writer.status().unsentWrites());
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void noLogInTheYardOutgrowsTheRetentionEvenWithNoDepotOfItsOwn() {
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(3, "depot-1");
+        fleet.cutOffFromDepots(List.of(trains.getFirst()));
+        keepWriting(fleet.machines().toArray(Machine[]::new));
+        fleet.runFor(RETENTION.multipliedBy(4));
+
+        for (Machine train : trains) {
+            assertTrue(train.status().log().oldestAgeSeconds() < 2 * RETENTION.toSeconds(), train::toString);
+            assertTrue(train.shown().size() > 0.95 * fleet.clients().saved().size(), fleet::toString);
+        }
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void trainsThatCannotAllReachEachOtherStillFormOneTree() {
+        depot = fleet.addDepot("depot-1");
+        List<Machine> line = new ArrayList<>();
+        List<String> names = List.of("train-2", "train-4", "train-3", "train-5", "train-1");
+        for (int i = 0; i < names.size(); i++) {
+            fleet.neighbours(List.of(names.get(i == 0 ? 1 : i - 1)));
+            line.add(fleet.addTrain(names.get(i), "depot-1"));
+        }
+        fleet.converge();
+        fleet.cutOffFromDepots(line);
+        fleet.runFor(ofSeconds(15));
+        save(line.getFirst(), 1);
+        save(line.getLast(), 1);
+        fleet.runFor(ofSeconds(1));
+
+        assertTrue(line.stream().allMatch(train -> train.shown().size() == 2), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFollowerIsCatchingUpWhileItsDepotIsRestoring() {
+        List<Machine> depots = addDepots(2);
+        List<Machine> trains = addYard(2, "depot-1");
+        fleet.network().separate(depots.get(0), depots.get(1));
+        depots.getFirst().restore(DiskImage.blank());
+        depots.getFirst().start();
+        fleet.runFor(ofSeconds(20));
+
+        assertEquals(1, fetchersAmong(trains).size());
+        assertTrue(trains.stream().allMatch(train -> train.state() == ReplicaState.CATCHING_UP), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void writesThatOnlyANeighbourHasDoNotStopATrainFromBeingCurrent() {
+        depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine fetcher = fetchersAmong(trains).getFirst();
+        Machine stranded = trains.get(1 - trains.indexOf(fetcher));
+        fleet.cutOffFromDepots(List.of(stranded));
+        fleet.network().setRoute(fetcher, stranded, NetworkRoute.slow(1));
+        for (int batch = 0; batch < 60; batch++) {
+            save(stranded, 5);
+        }
+        fleet.runFor(ofSeconds(8));
+
+        assertFalse(fetcher.shown().containsAll(stranded.shown()));
+        assertEquals(ReplicaState.CURRENT, fetcher.state());
+        finish();
+    }
+
+    /** The fetcher's write depends on its neighbour's, and the two reach the depot within one batch. */
+    @RepeatedTest(10)
+    void aFetchersWritesStayBehindTheirCausesInTheDepotsBatch() {
+        fleet.tune(new SyncTuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
+        depot = addDepotWithWitness();
+        List<Machine> trains = addYard(2, "depot-1");
+        writeEvery(ofMillis(53));
+        keepWriting(depot, trains.get(0), trains.get(1));
+        fleet.runFor(ofSeconds(5));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatIsReachedAsANeighbourIsRefused() {
+        depot = fleet.addDepot("depot-1");
+        fleet.addDepot("depot-2", "depot-1");
+        fleet.listen((machine, event) -> assertFalse(event instanceof ReplicaEvent.LinkUp up
+                && machine.toString().equals("train-1")
+                && up.peer().equals("depot-2")));
+        fleet.neighbours(List.of("depot-2"));
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().separate(train, depot);
+        fleet.runFor(ofSeconds(20));
+
+        assertEquals(ReplicaState.OFFLINE, train.state());
+        assertTrue(train.status().links().stream().noneMatch(ReplicaStatus.Link::up));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void anEmptyTrainTakesNeitherWritesNorAFleetFromANeighbour() {
+        depot = fleet.addDepot("depot-1");
+        fleet.neighbours(List.of("train-2"));
+        Machine member = fleet.addTrain("train-1", "depot-1");
+        Machine otherDepot = fleet.addDepot("another-fleets-depot");
+        fleet.neighbours(List.of("train-1"));
+        Machine empty = fleet.addTrain("train-2", "another-fleets-depot");
+        Runnable arrive = fleet.network().separate(empty, otherDepot);
+        fleet.runFor(ofSeconds(2));
+        save(depot, Op.PUT, Merge.KEEP, "ours", Field.of("v", "1"));
+        save(otherDepot, Op.PUT, Merge.KEEP, "theirs", Field.of("v", "1"));
+        fleet.runFor(ofSeconds(15));
+        arrive.run();
+        fleet.runFor(ofSeconds(15));
+
+        assertEquals(ReplicaState.CURRENT, empty.state());
+        assertNull(read(empty, "ours"));
+        assertNull(read(member, "theirs"));
+    }
+}
