@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tideline.base.budget.WeightedCache;
 import tideline.record.block.Block;
 
 /**
@@ -24,11 +25,12 @@ final class BlockCache {
     private final TreeMap<Long, Kept> blocksByStart = new TreeMap<>();
     private final SequencedSet<Long> readOnce = new LinkedHashSet<>();
     private final long segmentBytes;
-    private long heldBytes;
+    private final WeightedCache<Long, Kept> cache;
     private int idleRounds;
 
     BlockCache(long segmentBytes) {
         this.segmentBytes = segmentBytes;
+        this.cache = new WeightedCache<>(blocksByStart, SEGMENTS_KEPT * segmentBytes, Kept::sizeBytes);
     }
 
     /** Takes note of a block that was read from its file. */
@@ -43,12 +45,7 @@ final class BlockCache {
             }
             return;
         }
-        Kept kept = new Kept(new SoftReference<>(block), TailCache.memoryOf(block));
-        Kept before = blocksByStart.put(start, kept);
-        heldBytes += kept.sizeBytes() - (before == null ? 0 : before.sizeBytes());
-        while (heldBytes > SEGMENTS_KEPT * segmentBytes) {
-            heldBytes -= blocksByStart.pollFirstEntry().getValue().sizeBytes();
-        }
+        cache.put(start, new Kept(new SoftReference<>(block), TailCache.memoryOf(block)));
     }
 
     /** The block with the write at a position, and the position at which it starts. */
@@ -65,9 +62,8 @@ final class BlockCache {
     /** Gives the memory back once the crowd has gone. About once a second. */
     synchronized void age() {
         if (++idleRounds == MOST_IDLE_ROUNDS) {
-            blocksByStart.clear();
+            cache.clear();
             readOnce.clear();
-            heldBytes = 0;
         }
     }
 }

@@ -1,7 +1,6 @@
 package tideline.query;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -12,6 +11,7 @@ import tideline.base.budget.Limit;
 import tideline.base.budget.LimitExceededException;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
 import tideline.record.Key;
 
@@ -73,12 +73,8 @@ public record Bookmark(SortKey key, boolean isHashed) {
     }
 
     private static SortKey hashed(SortKey key) {
-        try {
-            MessageDigest hash = MessageDigest.getInstance("SHA-256");
-            List<byte[]> hashes = key.values().stream().map(hash::digest).toList();
-            return new SortKey(hashes, key.id());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        MessageDigest hash = Checksums.sha256();
+        List<byte[]> hashes = key.values().stream().map(hash::digest).toList();
+        return new SortKey(hashes, key.id());
     }
 }

@@ -3,9 +3,9 @@ package tideline.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
 import tideline.clock.Tag;
 
 /**
@@ -16,18 +16,12 @@ public final class EntityTag {
     private static final int HASH_BYTES = 16;
     private static final int MAX_PENDING_BYTES = 8 << 10;
 
-    private final MessageDigest hash;
+    private final MessageDigest hash = Checksums.sha256();
 
     /** A contended record has tens of thousands of small parts, and a digest is slow to take each alone. */
     private final ByteWriter pending = new ByteWriter(256);
 
-    private EntityTag() {
-        try {
-            hash = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
-    }
+    private EntityTag() {}
 
     /** In quotes, as a header carries it. Replicas that show the same record give the same. */
     public static String of(Merged record) {

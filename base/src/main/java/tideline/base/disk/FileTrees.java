@@ -1,36 +1,42 @@
 package tideline.base.disk;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Whole folders, which nothing else may be changing. One that is not there counts as empty. */
+/** Whole folders. One that is not there counts as empty, since any part of a cache may be deleted by hand. */
 public final class FileTrees {
     private FileTrees() {}
 
-    public static List<Path> children(Path folder) throws IOException {
-        if (!Files.exists(folder)) {
-            return List.of();
-        }
-        try (Stream<Path> children = Files.list(folder)) {
-            return children.sorted().toList();
+    public static Path create(Path folder) {
+        try {
+            return Files.createDirectories(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    public static long sizeBytes(Path path) throws IOException {
-        if (Files.isRegularFile(path)) {
-            return Files.size(path);
+    public static List<Path> children(Path folder) {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.sorted().toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        long bytes = 0;
-        for (Path child : children(path)) {
-            bytes += sizeBytes(child);
-        }
-        return bytes;
+    }
+
+    public static long sizeBytes(Path path) {
+        return Files.isDirectory(path)
+                ? children(path).stream().mapToLong(FileTrees::sizeBytes).sum()
+                : path.toFile().length();
     }
 
     /** Gives all that is in a folder to the folder's own user and group. */
@@ -57,12 +63,14 @@ public final class FileTrees {
         }
     }
 
-    public static void delete(Path path) throws IOException {
+    public static void delete(Path path) {
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-            for (Path child : children(path)) {
-                delete(child);
-            }
+            children(path).forEach(FileTrees::delete);
         }
-        Files.deleteIfExists(path);
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -1,19 +1,13 @@
 package tideline.query.index;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
+import tideline.base.disk.ChecksummedFile;
 import tideline.clock.ClockMap;
 import tideline.query.segment.IndexFailure;
 import tideline.query.segment.SegmentFolder;
@@ -23,7 +17,7 @@ import tideline.store.row.KeyRange;
 /**
  * The state from which an index goes on after a restart. It holds that state's segments, so their files stay. Thread-safe.
  *
- * <pre>checksum (4) | format | map | unbuilt ranges | each level's segments, with their dead rows</pre>
+ * <pre>format | map | unbuilt ranges | each level's segments, with their dead rows</pre>
  */
 final class IndexCheckpoint {
     private static final int FORMAT = 1;
@@ -40,8 +34,8 @@ final class IndexCheckpoint {
     /** Null if it is missing or damaged. Either way, the files that it does not name are deleted. */
     synchronized @Nullable IndexState load() {
         try {
-            saved = parse(Files.readAllBytes(file));
-        } catch (IOException | MalformedException | IndexFailure _) {
+            ChecksummedFile.load(file, this::readFrom).ifPresentOrElse(state -> saved = state, this::drop);
+        } catch (IndexFailure _) {
             drop();
         }
         folder.deleteStrays(file);
@@ -53,9 +47,7 @@ final class IndexCheckpoint {
         IndexState unused = state;
         try {
             folder.makeDurable(state.levels());
-            Path next = Files.createDirectories(folder.path()).resolve("checkpoint.new");
-            Files.write(next, toBytes(state), CREATE, TRUNCATE_EXISTING, SYNC);
-            Files.move(next, file, ATOMIC_MOVE);
+            ChecksummedFile.save(file, bodyOf(state));
             unused = saved;
             saved = state;
         } catch (IOException e) {
@@ -75,7 +67,7 @@ final class IndexCheckpoint {
         }
     }
 
-    private static byte[] toBytes(IndexState state) {
+    private static ByteWriter bodyOf(IndexState state) {
         ByteWriter out = new ByteWriter().varLong(FORMAT);
         state.map().writeTo(out);
         out.list(
@@ -83,15 +75,10 @@ final class IndexCheckpoint {
                 (range, _) ->
                         out.sized(range.from()).sized(range.until() instanceof byte[] until ? until : new byte[0]));
         state.levels().writeTo(out);
-        return new ByteWriter(Integer.BYTES + out.size())
-                .fixedInt(Checksums.of(out.buffer(), 0, out.size()))
-                .raw(out.buffer(), 0, out.size())
-                .buffer();
+        return out;
     }
 
-    private IndexState parse(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
-        MalformedException.unless(in.fixedInt() == Checksums.of(bytes, Integer.BYTES, bytes.length), "bad checksum");
+    private IndexState readFrom(ByteReader in) {
         MalformedException.unless(in.varLong() == FORMAT, "unknown format");
         ClockMap map = ClockMap.readFrom(in);
         List<KeyRange> unbuilt = in.list(_ -> {

@@ -3,6 +3,7 @@ package tideline.store.memtable;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
+import tideline.base.budget.WeightedCache;
 import tideline.record.Key;
 import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
@@ -14,9 +15,7 @@ import tideline.record.merge.RecordState;
 public final class HotRecordCache {
     private static final int LEAST_BYTES = Thresholds.of(8 << 10, 200);
 
-    private final long maxBytes;
-    private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();
-    private long sizeBytes;
+    private final WeightedCache<Key, Known> known;
 
     /**
      * @param state all that the store held of the record at a {@link StoreState#step}
@@ -25,7 +24,7 @@ public final class HotRecordCache {
     record Known(RecordState state, long step, int reducedBytes) {}
 
     public HotRecordCache(long maxBytes) {
-        this.maxBytes = maxBytes;
+        known = new WeightedCache<>(new LinkedHashMap<>(), maxBytes, HotRecordCache::weigh);
     }
 
     /** A state that the contents' runs can bring up to date: not older than their disk, nor newer than they are. */
@@ -55,13 +54,8 @@ public final class HotRecordCache {
 
     private synchronized void keep(Key key, Known latest) {
         Known before = known.get(key);
-        if (before != null && before.step() > latest.step()) {
-            return;
-        }
-        known.putLast(key, latest);
-        sizeBytes += weigh(latest) - (before == null ? 0 : weigh(before));
-        while (sizeBytes > maxBytes) {
-            sizeBytes -= weigh(known.pollFirstEntry().getValue());
+        if (before == null || before.step() <= latest.step()) {
+            known.put(key, latest);
         }
     }
 

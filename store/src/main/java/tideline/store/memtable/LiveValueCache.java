@@ -6,15 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.base.budget.Thresholds;
+import tideline.base.budget.WeightedCache;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -54,7 +53,10 @@ public final class LiveValueCache {
     /** Each may take some tens of megabytes for a record of very many fields. */
     private static final int MOST_READERS = Math.clamp(HeapShare.REPLACED.bytes() / (30 << 20), 1, 8);
 
-    /** Entries of this size take longer to merge again than their standing does to keep. */
+    /** Of ordinary priority, since a client is waiting. */
+    private static final WorkerPool READERS = new WorkerPool(ForkJoinPool.commonPool(), MOST_READERS);
+
+    /** Entries of this size take longer to merge again than their index does to keep. */
     private static final int COSTLY_BYTES = Thresholds.of(2 << 10, 200);
 
     private record Found(LiveValueIndex liveValues, boolean isCostly) {}
@@ -64,16 +66,16 @@ public final class LiveValueCache {
 
     private final Lineage lineage;
     private final long maxBytes;
-    private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();
+    private final WeightedCache<Key, Known> known;
     /** Hashes of recent keys. Most records are written once in a long while, and are not worth keeping. */
     private final int[] seen = new int[SEEN_KEYS];
 
-    private long sizeBytes;
     private @Nullable Tag next;
 
     public LiveValueCache(Lineage lineage, long maxBytes) {
         this.lineage = lineage;
         this.maxBytes = maxBytes;
+        this.known = new WeightedCache<>(new LinkedHashMap<>(), maxBytes, Known::sizeBytes);
     }
 
     /** As {@code Store#prepare}. */
@@ -81,7 +83,6 @@ public final class LiveValueCache {
         // Otherwise the last writes were never logged, and what is known has taken them in all the same.
         if (!first.equals(next)) {
             known.clear();
-            sizeBytes = 0;
         }
         next = null;
         Map<Key, Known> kept = new ConcurrentHashMap<>();
@@ -104,8 +105,8 @@ public final class LiveValueCache {
                 }
             });
         });
-        edits.forEach(edit -> forget(edit.key()));
-        kept.forEach(this::keep);
+        edits.forEach(edit -> known.remove(edit.key()));
+        kept.forEach(known::put);
         next = new Tag(first.clock(), first.tick() + writes.size());
         return writes;
     }
@@ -113,13 +114,11 @@ public final class LiveValueCache {
     /** Many are read on several threads, since each may have to wait for the disk. */
     private static void forEach(List<RecordEdits> records, Consumer<RecordEdits> task) {
         int readers = Math.clamp(records.size() / KEYS_TO_A_READER, 1, MOST_READERS);
-        Executor threads = readers == 1 ? Runnable::run : ForkJoinPool.commonPool();
-        CompletableFuture<?>[] reads = new CompletableFuture<?>[readers];
-        for (int i = 0; i < readers; i++) {
-            List<RecordEdits> share = records.subList(i * records.size() / readers, (i + 1) * records.size() / readers);
-            reads[i] = CompletableFuture.runAsync(() -> share.forEach(task), threads);
+        if (readers == 1) {
+            records.forEach(task);
+        } else {
+            READERS.forEach(records, readers, task);
         }
-        WorkerPool.await(CompletableFuture.allOf(reads));
     }
 
     private Found find(RecordEdits record, Records view, String writer, long clock) {
@@ -142,19 +141,5 @@ public final class LiveValueCache {
 
     private boolean reserve(AtomicLong keptBytes, long bytes) {
         return keptBytes.getAndUpdate(sum -> sum + bytes <= maxBytes ? sum + bytes : sum) + bytes <= maxBytes;
-    }
-
-    private void keep(Key key, Known latest) {
-        known.put(key, latest);
-        sizeBytes += latest.sizeBytes();
-        while (sizeBytes > maxBytes) {
-            forget(known.firstEntry().getKey());
-        }
-    }
-
-    private void forget(Key key) {
-        if (known.remove(key) instanceof Known gone) {
-            sizeBytes -= gone.sizeBytes();
-        }
     }
 }

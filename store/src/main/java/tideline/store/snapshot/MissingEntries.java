@@ -18,6 +18,7 @@ public final class MissingEntries {
     private @Nullable StreamedReduction rest;
     private int from;
     private int size;
+    private int pieces;
 
     public MissingEntries(CachedCausalContext base, int pageBytes) {
         this.base = base;
@@ -29,6 +30,7 @@ public final class MissingEntries {
         lacking.clear();
         from = 0;
         size = 0;
+        pieces = 0;
         if (row.large() instanceof LargeRecord large) {
             rest = large.reduceLacking(base);
         } else {
@@ -49,7 +51,13 @@ public final class MissingEntries {
             from += size;
             size = Entries.firstEntries(lacking.buffer(), from, lacking.size() - from, pageBytes);
         }
+        pieces++;
         return size > 0;
+    }
+
+    /** Whether the piece follows another of its row. It must then start a page, in which a key may come only once. */
+    public boolean continuesRow() {
+        return pieces > 1;
     }
 
     /** Holds the piece, until the next step. */

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
+import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
 import tideline.sync.wire.Membership;
@@ -37,29 +37,25 @@ public record ReplicaMetadata(
 
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
-        byte[] bytes = disk.readAll(FILE);
-        return bytes == null ? null : parse(bytes);
+        return parse(disk.readAll(FILE));
     }
 
     /** Null if the file's bytes are damaged. */
-    public static @Nullable ReplicaMetadata parse(byte[] bytes) {
-        try {
-            ByteReader in = new ByteReader(bytes);
-            MalformedException.unless(
-                    in.fixedInt() == Checksums.of(bytes, Integer.BYTES, bytes.length), "bad checksum");
-            MalformedException.unless(in.varLong() == VERSION, "unknown version");
-            return new ReplicaMetadata(
-                    in.bool(),
-                    Membership.readFrom(in),
-                    in.list(_ -> new Contact(in.string(), in.string())),
-                    ClockMap.readFrom(in),
-                    in.list(_ -> new Lease(in.string(), in.varLong())),
-                    in.remaining() == 0
-                            ? List.of()
-                            : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE))));
-        } catch (MalformedException _) {
-            return null;
-        }
+    public static @Nullable ReplicaMetadata parse(byte @Nullable [] bytes) {
+        return ChecksummedFile.parse(bytes, ReplicaMetadata::readFrom).orElse(null);
+    }
+
+    private static ReplicaMetadata readFrom(ByteReader in) {
+        MalformedException.unless(in.varLong() == VERSION, "unknown version");
+        return new ReplicaMetadata(
+                in.bool(),
+                Membership.readFrom(in),
+                in.list(_ -> new Contact(in.string(), in.string())),
+                ClockMap.readFrom(in),
+                in.list(_ -> new Lease(in.string(), in.varLong())),
+                in.remaining() == 0
+                        ? List.of()
+                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE))));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
@@ -74,8 +70,6 @@ public record ReplicaMetadata(
         confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
         out.list(depots, (depot, _) -> out.string(depot.name()).varLong(depot.version()));
-        byte[] body = out.toBytes();
-        int checksum = Checksums.of(body, 0, body.length);
-        disk.replace(FILE, new ByteWriter().fixedInt(checksum).raw(body).toBytes());
+        disk.replace(FILE, ChecksummedFile.toBytes(out));
     }
 }

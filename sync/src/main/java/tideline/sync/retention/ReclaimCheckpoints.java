@@ -9,8 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Checksums;
-import tideline.base.bytes.MalformedException;
+import tideline.base.disk.ChecksummedFile;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 
@@ -36,11 +35,7 @@ final class ReclaimCheckpoints {
 
     /** Starts afresh if the bytes are missing or damaged, which only puts reclaiming off. */
     static ReclaimCheckpoints parse(byte @Nullable [] bytes) {
-        try {
-            return bytes == null ? new ReclaimCheckpoints() : read(bytes);
-        } catch (MalformedException _) {
-            return new ReclaimCheckpoints();
-        }
+        return ChecksummedFile.parse(bytes, ReclaimCheckpoints::readFrom).orElseGet(ReclaimCheckpoints::new);
     }
 
     /** The running time at which these were saved, from which a new run counts on. */
@@ -57,8 +52,7 @@ final class ReclaimCheckpoints {
         out.varLong(depots.size());
         depots.forEach((name, depot) ->
                 out.string(name).signedLong(depot.heardMillis()).varLong(depot.heldThrough()));
-        out.varLong(savedMillis);
-        return out.fixedInt(Checksums.of(out.buffer(), 0, out.size())).toBytes();
+        return ChecksummedFile.toBytes(out.varLong(savedMillis));
     }
 
     /** Oldest first. */
@@ -106,12 +100,7 @@ final class ReclaimCheckpoints {
                 .orElse(null);
     }
 
-    private static ReclaimCheckpoints read(byte[] bytes) {
-        int end = bytes.length - Integer.BYTES;
-        MalformedException.unless(
-                end > 0 && new ByteReader(bytes, end, Integer.BYTES).fixedInt() == Checksums.of(bytes, 0, end),
-                "bad checksum");
-        ByteReader in = new ByteReader(bytes, 0, end);
+    private static ReclaimCheckpoints readFrom(ByteReader in) {
         ReclaimCheckpoints read = new ReclaimCheckpoints();
         read.lastNumber = in.varLong();
         read.heldBySomePeer = in.varLong();

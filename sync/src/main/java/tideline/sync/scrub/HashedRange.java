@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import tideline.base.bytes.Checksums;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Field;
@@ -37,7 +37,7 @@ record HashedRange(KeyInterval keys, ClockMap map, List<Entry> entries, List<Lon
 
     /** Stops short of the end of {@code wanted} after about {@code maxBytes}. */
     static HashedRange read(View view, KeyInterval wanted, long maxBytes, Predicate<StoredRecord> isChanged) {
-        MessageDigest sha = sha256();
+        MessageDigest sha = Checksums.sha256();
         List<Entry> entries = new ArrayList<>();
         List<Long> changed = new ArrayList<>();
         long sizeBytes = 0;
@@ -65,7 +65,7 @@ record HashedRange(KeyInterval keys, ClockMap map, List<Entry> entries, List<Lon
 
     /** The records that a peer's digest of this range stands for. Hashes are added up, so any can be left out. */
     List<Entry> entriesIn(RangeDigest digest) {
-        MessageDigest sha = sha256();
+        MessageDigest sha = Checksums.sha256();
         KeyInterval read = new KeyInterval(keys.after(), digest.through());
         Set<Long> leftOut = new HashSet<>(digest.changed());
         return entries.stream()
@@ -117,13 +117,5 @@ record HashedRange(KeyInterval keys, ClockMap map, List<Entry> entries, List<Lon
 
     private static void add(long number, MessageDigest sha) {
         sha.update(ByteBuffer.allocate(Long.BYTES).putLong(number).array());
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
     }
 }

@@ -2,7 +2,6 @@ package tideline.sync.wire;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.PrefixHeld;
@@ -149,12 +149,8 @@ public final class PayloadPrefix {
     }
 
     private static String sha256(List<byte[]> parts, int sizeBytes) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            slice(parts, 0, sizeBytes).forEach(digest::update);
-            return HexFormat.of().formatHex(digest.digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        MessageDigest digest = Checksums.sha256();
+        slice(parts, 0, sizeBytes).forEach(digest::update);
+        return HexFormat.of().formatHex(digest.digest());
     }
 }

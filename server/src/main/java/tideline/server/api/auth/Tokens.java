@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.Checksums;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
@@ -107,14 +106,6 @@ public final class Tokens {
     }
 
     private static String hash(String secret) {
-        return HexFormat.of().formatHex(sha256().digest(secret.getBytes(UTF_8)));
-    }
-
-    public static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        return HexFormat.of().formatHex(Checksums.sha256().digest(secret.getBytes(UTF_8)));
     }
 }

@@ -9,8 +9,8 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import tideline.base.bytes.Checksums;
 import tideline.clock.ClockMap;
-import tideline.server.api.auth.Tokens;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.http.Request;
@@ -61,7 +61,7 @@ final class LiveQuery {
     }
 
     private void writeIfChanged(JsonOutput.Content answer, OutputStream out) throws IOException {
-        MessageDigest hash = Tokens.sha256();
+        MessageDigest hash = Checksums.sha256();
         JsonOutput.writeObject(new DigestOutputStream(OutputStream.nullOutputStream(), hash), answer);
         writtenHash = hash.digest();
         if (!Arrays.equals(sentHash, writtenHash)) {

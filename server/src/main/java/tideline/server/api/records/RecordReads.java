@@ -10,13 +10,13 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
 import tideline.base.budget.Limit;
+import tideline.base.bytes.Checksums;
 import tideline.clock.Lineage;
 import tideline.record.EntityTag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.merge.RecordState;
-import tideline.server.api.auth.Tokens;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
@@ -106,7 +106,7 @@ public final class RecordReads {
     public Response digest(Call call) throws IOException {
         ReplicaState state = awaitCondition(call);
         Reading reading = asObject((view, json) -> {
-            MessageDigest digest = Tokens.sha256();
+            MessageDigest digest = Checksums.sha256();
             long count = writeExport(view, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
             json.writeStringField("digest", HexFormat.of().formatHex(digest.digest()));
             json.writeNumberField("records", count);

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.bytes.Checksums;
 import tideline.server.TestServer;
-import tideline.server.api.auth.Tokens;
 
 class RecordsTest {
     private static TestServer depot;
@@ -132,7 +132,7 @@ class RecordsTest {
         }
         JsonNode digest = depot.get("/v1/digest").json();
         assertEquals(
-                HexFormat.of().formatHex(Tokens.sha256().digest(export.getBytes(UTF_8))),
+                HexFormat.of().formatHex(Checksums.sha256().digest(export.getBytes(UTF_8))),
                 digest.get("digest").asText());
         assertEquals(export.lines().count(), digest.get("records").asLong());
         assertTrue(depot.get("/v1/collections").text().contains("\"lines\""));

@@ -1,13 +1,7 @@
 package tideline.store.snapshot.prepared;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,14 +14,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
+import tideline.base.disk.ChecksummedFile;
 import tideline.clock.ClockMap;
 
 /**
- * What a depot must remember across a restart, in one file that is replaced whole.
+ * What a depot must remember across a restart, in a {@link ChecksummedFile}.
  *
- * <pre>format (1) | every checkpoint mentioned | the numbers of those in use | the catalog, if any | CRC-32C (4)</pre>
+ * <pre>format (1) | every checkpoint mentioned | the numbers of those in use | the catalog, if any</pre>
  */
 record CatalogFile(BandCheckpoints checkpoints, @Nullable PreparedCatalog catalog) {
     private static final int FORMAT = 1;
@@ -35,30 +29,19 @@ record CatalogFile(BandCheckpoints checkpoints, @Nullable PreparedCatalog catalo
 
     /** Empty if it is missing, damaged, or of another version. */
     static Optional<CatalogFile> load(Path folder) {
-        try {
-            return Optional.of(parse(Files.readAllBytes(folder.resolve(FILE))));
-        } catch (IOException | MalformedException _) {
-            return Optional.empty();
-        }
+        return ChecksummedFile.load(folder.resolve(FILE), CatalogFile::readFrom);
     }
 
     /** The files that it refers to must have been synced. */
     void save(Path folder) {
         try {
-            Path partial = Files.createDirectories(folder).resolve(FILE + ".new");
-            Files.write(partial, toBytes(), CREATE, TRUNCATE_EXISTING, SYNC);
-            Files.move(partial, folder.resolve(FILE), ATOMIC_MOVE);
+            ChecksummedFile.save(folder.resolve(FILE), body());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static CatalogFile parse(byte[] bytes) {
-        int end = bytes.length - Integer.BYTES;
-        MalformedException.unless(
-                end > 0 && new ByteReader(bytes, end, Integer.BYTES).fixedInt() == Checksums.of(bytes, 0, end),
-                "bad checksum");
-        ByteReader in = new ByteReader(bytes, 0, end);
+    private static CatalogFile readFrom(ByteReader in) {
         MalformedException.unless(in.oneByte() == FORMAT, "unknown format");
         LongFunction<BandCheckpoint> byNumber = readCheckpoints(in);
         return new CatalogFile(
@@ -66,7 +49,7 @@ record CatalogFile(BandCheckpoints checkpoints, @Nullable PreparedCatalog catalo
                 in.bool() ? PreparedCatalog.readFrom(in, byNumber) : null);
     }
 
-    private byte[] toBytes() {
+    private ByteWriter body() {
         ByteWriter out = new ByteWriter().oneByte(FORMAT);
         writeCheckpoints(out);
         out.list(checkpoints.all(), (checkpoint, _) -> out.varLong(checkpoint.number()));
@@ -74,7 +57,7 @@ record CatalogFile(BandCheckpoints checkpoints, @Nullable PreparedCatalog catalo
         if (catalog != null) {
             catalog.writeTo(out);
         }
-        return out.fixedInt(Checksums.of(out.buffer(), 0, out.size())).toBytes();
+        return out;
     }
 
     private static LongFunction<BandCheckpoint> readCheckpoints(ByteReader in) {

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,6 +12,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
+import tideline.base.disk.DiskFullException;
+import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.store.row.RowCursor;
 
@@ -54,9 +56,9 @@ public final class FlushSpool {
         /** Adds the rows of a range of keys. Several threads may at once. */
         public void add(RowCursor rows) {
             try {
-                Path file = Files.createDirectories(partial).resolve(Integer.toString(files.getAndIncrement()));
-                sizeBytes.addAndGet(RowFile.write(file, rows));
-            } catch (IOException _) {
+                String name = Integer.toString(files.getAndIncrement());
+                sizeBytes.addAndGet(RowFile.write(new FileDisk(partial), name, rows));
+            } catch (UncheckedIOException | DiskFullException _) {
                 hasFailed = true;
             }
         }
@@ -67,7 +69,7 @@ public final class FlushSpool {
                 if (!hasFailed && !before.equals(after)) {
                     append(new Copy(digestOf(before), digestOf(after), files.get(), sizeBytes.get()), partial);
                 }
-                CacheFolders.delete(partial);
+                FileTrees.delete(partial);
             } catch (IOException | UncheckedIOException _) {
                 // The chain is broken, which whoever next follows it will find.
             }
@@ -81,20 +83,20 @@ public final class FlushSpool {
 
     /** Copies every flush that starts from now on, and takes up the copies on disk that lead to a map. */
     synchronized void start(ClockMap flushed) {
-        List<Path> left = new ArrayList<>(CacheFolders.list(folder));
+        List<Path> left = new ArrayList<>(FileTrees.children(folder));
         for (Optional<Copy> copy = takeCopyUpTo(digestOf(flushed), left);
                 copy.isPresent();
                 copy = takeCopyUpTo(copy.get().before(), left)) {
             chain.addFirst(copy.get());
         }
-        left.forEach(CacheFolders::delete);
+        left.forEach(FileTrees::delete);
         isOn = true;
     }
 
     synchronized void stop() {
         isOn = false;
         chain.clear();
-        CacheFolders.list(folder).forEach(CacheFolders::delete);
+        FileTrees.children(folder).forEach(FileTrees::delete);
     }
 
     /** The files that hold all the writes between two of the store's maps, unless the chain is broken. */
@@ -116,7 +118,7 @@ public final class FlushSpool {
     synchronized void forget(ClockMap reached) {
         String digest = digestOf(reached);
         while (!chain.isEmpty() && !chain.getFirst().before().equals(digest)) {
-            CacheFolders.delete(pathOf(chain.removeFirst()));
+            FileTrees.delete(pathOf(chain.removeFirst()));
         }
     }
 
@@ -136,7 +138,7 @@ public final class FlushSpool {
     private synchronized void append(Copy copy, Path partial) throws IOException {
         if (!chain.isEmpty() && chain.getLast().before().equals(copy.before())) {
             // That flush failed after it was copied, and this one has its rows too.
-            CacheFolders.delete(pathOf(chain.removeLast()));
+            FileTrees.delete(pathOf(chain.removeLast()));
         }
         if (isOn) {
             Files.move(partial, pathOf(copy));
@@ -154,7 +156,7 @@ public final class FlushSpool {
             if (name.matches("[0-9a-f]+-" + after + "-[0-9]{1,4}")) {
                 String[] parts = name.split("-", -1);
                 folders.remove(path);
-                return Optional.of(new Copy(parts[0], after, Integer.parseInt(parts[2]), CacheFolders.sizeBytes(path)));
+                return Optional.of(new Copy(parts[0], after, Integer.parseInt(parts[2]), FileTrees.sizeBytes(path)));
             }
         }
         return Optional.empty();
@@ -163,11 +165,6 @@ public final class FlushSpool {
     private static String digestOf(ClockMap map) {
         ByteWriter bytes = new ByteWriter();
         map.writeTo(bytes);
-        try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("SHA-256").digest(bytes.toBytes()), 0, DIGEST_BYTES);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JVM has SHA-256", e);
-        }
+        return HexFormat.of().formatHex(Checksums.sha256().digest(bytes.toBytes()), 0, DIGEST_BYTES);
     }
 }

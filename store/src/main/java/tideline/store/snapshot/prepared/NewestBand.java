@@ -1,7 +1,5 @@
 package tideline.store.snapshot.prepared;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +39,7 @@ final class NewestBand implements AutoCloseable {
 
     /** @param spooled hold the rows of all the flushes between the two checkpoints */
     PreparedCatalog addFrom(List<Path> spooled) {
-        spooled.forEach(this::open);
+        spooled.forEach(file -> files.add(new RowFile(file, largeKeys::add)));
         RowCursor rows = new MergedCursor(List.copyOf(files));
         boolean hasRow = rows.next();
         List<Shard> shards = new ArrayList<>();
@@ -58,14 +56,6 @@ final class NewestBand implements AutoCloseable {
     @Override
     public void close() {
         files.forEach(RowFile::close);
-    }
-
-    private void open(Path file) {
-        try {
-            files.add(new RowFile(file, largeKeys::add));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** The spool has only their keys. They start a page of their own, since they come out of turn. */
@@ -88,8 +78,8 @@ final class NewestBand implements AutoCloseable {
 
     private void add(RowCursor row) {
         sinceCatalog.start(row);
-        for (boolean isFirst = true; sinceCatalog.next(); isFirst = false) {
-            if (!isFirst) {
+        while (sinceCatalog.next()) {
+            if (sinceCatalog.continuesRow()) {
                 band.endPage();
             }
             band.add(row, sinceCatalog.bytes(), sinceCatalog.from(), sinceCatalog.sizeBytes());

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.Checksums;
+import tideline.base.disk.FileTrees;
 import tideline.store.work.StoreHost;
 
 /** A folder of files that hold nothing but pages, end to end, and never change. The {@link PreparedCatalog} says what is where. */
@@ -106,13 +107,13 @@ final class PageFiles {
     }
 
     long sizeBytes() {
-        return CacheFolders.sizeBytes(folder);
+        return FileTrees.sizeBytes(folder);
     }
 
     /** No file may be being written. */
     void deleteAllBut(Stream<PageExtent> used) {
         Set<Path> kept = used.map(PageExtent::file).distinct().map(this::pathOf).collect(Collectors.toSet());
-        CacheFolders.list(folder).stream().filter(file -> !kept.contains(file)).forEach(CacheFolders::delete);
+        FileTrees.children(folder).stream().filter(file -> !kept.contains(file)).forEach(FileTrees::delete);
     }
 
     private Path pathOf(long file) {

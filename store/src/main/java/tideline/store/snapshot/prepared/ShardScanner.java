@@ -73,12 +73,12 @@ final class ShardScanner {
     private void add(RowCursor row) {
         workNanos += SnapshotCostEstimator.nanosToRead(row);
         sinceOldest.start(row);
-        for (boolean isFirst = true; sinceOldest.next(); isFirst = false) {
+        while (sinceOldest.next()) {
             workNanos += SnapshotCostEstimator.nanosToPack(sinceOldest.sizeBytes());
             Entries.distribute(sinceOldest.bytes(), sinceOldest.from(), sinceOldest.sizeBytes(), this::bufferFor);
             for (; usedCount > 0; usedCount--) {
                 int band = used[usedCount - 1];
-                if (!isFirst) {
+                if (sinceOldest.continuesRow()) {
                     bands.get(band).endPage();
                 }
                 rowBytes += bands.get(band).add(row, sorted[band].buffer(), 0, sorted[band].size());

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.FileTrees;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -227,8 +228,7 @@ public final class SnapshotPreparer implements AutoCloseable {
         if (catalog.staleSteps() >= MAX_STALE_STEPS) {
             return Optional.of("writes come faster than they can be prepared");
         }
-        if (!policy.isWithinShare(
-                heldBytes(), CacheFolders.create(folder).toFile().getTotalSpace())) {
+        if (!policy.isWithinShare(heldBytes(), FileTrees.create(folder).toFile().getTotalSpace())) {
             return Optional.of("they take too much of the disk");
         }
         return policy.hasRoomToGoOn(store.freeBytes()) ? Optional.empty() : Optional.of("the disk is nearly full");

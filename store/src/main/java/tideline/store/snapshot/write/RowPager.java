@@ -55,14 +55,16 @@ final class RowPager {
         Kind kind = Kind.ROWS;
         while (rows.next() && isWanted.getAsBoolean()) {
             lacking.start(rows);
-            for (boolean isFirst = true; lacking.next(); isFirst = false) {
+            while (lacking.next()) {
                 // The page that ends a long row takes no other, since until the next begins the receiver stages none of
                 // it.
-                if (!isFirst || kind == Kind.MORE_OF_A_ROW || page.sizeBytes() >= pageBytesAfter(earlierBytes)) {
+                if (lacking.continuesRow()
+                        || kind == Kind.MORE_OF_A_ROW
+                        || page.sizeBytes() >= pageBytesAfter(earlierBytes)) {
                     earlierBytes += page.sizeBytes();
                     out.accept(new Packed(kind, page.pack(), rows.keyBytes()));
                     page = new PageWriter(heads, text);
-                    kind = isFirst ? Kind.ROWS : Kind.MORE_OF_A_ROW;
+                    kind = lacking.continuesRow() ? Kind.MORE_OF_A_ROW : Kind.ROWS;
                 }
                 lacking.addTo(page, rows);
             }

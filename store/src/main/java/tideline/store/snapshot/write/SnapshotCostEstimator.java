@@ -106,8 +106,8 @@ public final class SnapshotCostEstimator {
     private void add(RowCursor row) {
         workNanos += nanosToRead(row);
         lacking.start(row);
-        for (boolean isFirst = true; lacking.next(); isFirst = false) {
-            if (!isFirst || page.sizeBytes() >= pageBytes) {
+        while (lacking.next()) {
+            if (lacking.continuesRow() || page.sizeBytes() >= pageBytes) {
                 packedBytes += page.pack().length;
                 page = new PageWriter(heads, text);
             }
