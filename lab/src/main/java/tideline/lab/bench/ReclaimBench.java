@@ -149,10 +149,9 @@ final class ReclaimBench extends Benchmark {
     }
 
     private static long sizeOf(StoredRecord record) {
-        return switch (record) {
-            case RecordState state -> state.reduced().bytes().length;
-            case LargeRecord large -> large.reduce().sizeBytes();
-        };
+        return record instanceof RecordState state
+                ? state.reduced().bytes().length
+                : LargeRecord.of(record).reduce().sizeBytes();
     }
 
     private static boolean isIn(View part, View whole) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.Tag;
@@ -16,7 +15,6 @@ import tideline.record.Write;
 
 /** Makes and reduces strings of entries inside a caller's buffers, for a store that does so millions of times. */
 public final class Entries {
-    static final EntrySlice EXISTS = EntrySlice.of("true");
 
     /** A kind, two longs, and three more numbers of a byte each. */
     private static final int LEAST_ENTRY_BYTES = 20;
@@ -48,7 +46,7 @@ public final class Entries {
         }
         if (!setsValue && write.op() != Op.DELETE) {
             EntrySlice.NONE.writeTo(names);
-            EXISTS.writeTo(values);
+            RecordVersion.EXISTS.writeTo(values);
         }
         int kind = kindOf(write.op(), write.merge());
         Tag tag = write.tag();
@@ -131,11 +129,12 @@ public final class Entries {
         if (length <= wantedSize) {
             return length;
         }
-        ByteReader in = new ByteReader(bytes, offset, length);
-        while (in.position() - offset < wantedSize) {
-            RecordEntry.read(bytes, in);
+        EntryScanner entry = new EntryScanner(bytes, offset, length);
+        int size = 0;
+        while (size < wantedSize && entry.next()) {
+            size = entry.end - offset;
         }
-        return in.position() - offset;
+        return size;
     }
 
     public static boolean areAtLeast(int count, byte[] bytes, int offset, int length) {
@@ -151,11 +150,11 @@ public final class Entries {
     }
 
     static void read(byte[] bytes, int offset, int length, List<RecordVersion> versions, List<Tombstone> tombstones) {
-        ByteReader in = new ByteReader(bytes, offset, length);
-        while (in.remaining() > 0) {
-            switch (RecordEntry.read(bytes, in)) {
-                case RecordVersion version -> versions.add(version);
-                case Tombstone tombstone -> tombstones.add(tombstone);
+        for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
+            if (entry.isTombstone()) {
+                tombstones.add(entry.tombstone());
+            } else {
+                versions.add(entry.version());
             }
         }
     }

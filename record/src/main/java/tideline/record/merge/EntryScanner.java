@@ -42,6 +42,16 @@ public final class EntryScanner {
         return true;
     }
 
+    /** Shares the bytes. Not for a tombstone. */
+    public RecordVersion version() {
+        return new RecordVersion(kind, stamp, clock, tick, names(), new EntrySlice(bytes, valuesFrom, end));
+    }
+
+    /** Shares the bytes. Only for a tombstone. */
+    public Tombstone tombstone() {
+        return new Tombstone(clock, tick, removerClock, removerTick, names());
+    }
+
     public boolean isTombstone() {
         return kind == Tombstone.KIND;
     }
@@ -49,6 +59,10 @@ public final class EntryScanner {
     /** Whether the write that brought it is among these. A tombstone was brought by its remover. */
     boolean isKnownTo(CachedCausalContext held) {
         return isTombstone() ? held.covers(removerClock, removerTick) : held.covers(clock, tick);
+    }
+
+    private EntrySlice names() {
+        return new EntrySlice(bytes, namesFrom, valuesFrom);
     }
 
     private void readVersion() {

@@ -33,7 +33,7 @@ public final class ImpliedTombstones {
         if (merged instanceof RecordState small && theirs instanceof RecordState theirSmall) {
             find(small, theirSmall, reclaimed, out);
         } else {
-            find(asLarge(merged), asLarge(theirs), reclaimed, out);
+            find(LargeRecord.of(merged), LargeRecord.of(theirs), reclaimed, out);
         }
     }
 
@@ -100,12 +100,5 @@ public final class ImpliedTombstones {
         ByteWriter out = new ByteWriter();
         new Tombstone(value.clock(), value.tick(), value.clock(), value.tick(), field).writeTo(out);
         return out.toBytes();
-    }
-
-    private static LargeRecord asLarge(StoredRecord record) {
-        return switch (record) {
-            case LargeRecord large -> large;
-            case RecordState(var bytes) -> new LargeRecord(List.of(EntrySource.of(bytes, 0, bytes.length)));
-        };
     }
 }

@@ -53,8 +53,14 @@ public final class LargeRecord implements StoredRecord {
         this.windowBytes = windowBytes;
     }
 
+    @Override
     public List<EntrySource> sources() {
         return sources;
+    }
+
+    /** The record itself if it is large, and otherwise one that reads its entries in the same way. */
+    public static LargeRecord of(StoredRecord record) {
+        return record instanceof LargeRecord large ? large : new LargeRecord(record.sources());
     }
 
     /** Of the entries, garbage included. */
@@ -88,7 +94,7 @@ public final class LargeRecord implements StoredRecord {
         return new StreamedReduction(this, Integer.MAX_VALUE, null);
     }
 
-    /** As {@link #reduce}, and without the tombstones that some writes made: see {@link Entries#reclaim}. */
+    /** As {@link #reduce}, and without the tombstones that some writes made: see {@code Entries.reclaim}. */
     public StreamedReduction reclaim(CachedCausalContext removers) {
         return new StreamedReduction(this, Integer.MAX_VALUE, removers);
     }

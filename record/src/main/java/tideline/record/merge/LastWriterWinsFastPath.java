@@ -1,7 +1,6 @@
 package tideline.record.merge;
 
 import java.util.Arrays;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 
 /**
@@ -19,12 +18,12 @@ final class LastWriterWinsFastPath {
         long newestClock = 0;
         int namesFrom = 0;
         int namesTo = 0;
-        for (ByteReader in = new ByteReader(bytes, offset, length); in.remaining() > 0; ) {
-            int from = in.position();
-            if (in.oneByte() != RecordVersion.LATEST) {
+        for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
+            int from = entry.from;
+            if (entry.kind != RecordVersion.LATEST) {
                 return false;
             }
-            RecordVersion version = RecordVersion.read(RecordVersion.LATEST, bytes, in);
+            RecordVersion version = entry.version();
             EntrySlice names = version.names();
             if (from == offset
                     ? version.mayClaim()
@@ -33,7 +32,7 @@ final class LastWriterWinsFastPath {
             }
             if (version.stamp() > newestStamp || (version.stamp() == newestStamp && version.clock() > newestClock)) {
                 newestFrom = from;
-                newestSize = in.position() - from;
+                newestSize = entry.end - from;
                 newestStamp = version.stamp();
                 newestClock = version.clock();
                 namesFrom = names.from();

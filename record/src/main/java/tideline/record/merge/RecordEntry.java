@@ -1,6 +1,5 @@
 package tideline.record.merge;
 
-import tideline.base.bytes.ByteReader;
 import tideline.clock.CachedCausalContext;
 
 /** One fact about a record, which one write brought. */
@@ -11,10 +10,5 @@ public sealed interface RecordEntry permits RecordVersion, Tombstone {
             case RecordVersion version -> held.covers(version.clock(), version.tick());
             case Tombstone tombstone -> held.covers(tombstone.removerClock(), tombstone.removerTick());
         };
-    }
-
-    static RecordEntry read(byte[] bytes, ByteReader in) {
-        int kind = in.oneByte();
-        return kind == Tombstone.KIND ? Tombstone.read(bytes, in) : RecordVersion.read(kind, bytes, in);
     }
 }

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
@@ -120,18 +119,19 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     }
 
     @Override
+    public List<EntrySource> sources() {
+        return List.of(EntrySource.of(bytes, 0, bytes.length));
+    }
+
+    @Override
     public long readThrough() {
         return bytes.length;
     }
 
     /** Whether one clock's writes brought all of it. */
     public boolean isAllBy(long clock) {
-        for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
-            long author = switch (RecordEntry.read(bytes, in)) {
-                case RecordVersion version -> version.clock();
-                case Tombstone tombstone -> tombstone.removerClock();
-            };
-            if (author != clock) {
+        for (EntryScanner entry = new EntryScanner(bytes, 0, bytes.length); entry.next(); ) {
+            if ((entry.isTombstone() ? entry.removerClock : entry.clock) != clock) {
                 return false;
             }
         }
@@ -148,15 +148,11 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         // A contended record has thousands of tombstones and few values, so tombstones are passed over unless they
         // matter.
         int firstTombstone = bytes.length;
-        for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
-            int kind = in.oneByte();
-            if (kind == Tombstone.KIND) {
-                firstTombstone = Math.min(firstTombstone, in.position() - 1);
-                in.fixedLong();
-                in.varLong();
-                Tombstone.skipRest(in);
+        for (EntryScanner entry = new EntryScanner(bytes, 0, bytes.length); entry.next(); ) {
+            if (entry.isTombstone()) {
+                firstTombstone = Math.min(firstTombstone, entry.from);
             } else {
-                versions.add(RecordVersion.read(kind, bytes, in));
+                versions.add(entry.version());
             }
         }
         return EntryReducer.reduce(
@@ -171,18 +167,9 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         LongTable oldestTicks = new LongTable(versions.size());
         versions.forEach(version -> oldestTicks.raise(version.clock(), Long.MAX_VALUE - version.tick()));
         List<Tombstone> tombstones = new ArrayList<>();
-        for (ByteReader in = new ByteReader(bytes, from, bytes.length - from); in.remaining() > 0; ) {
-            int kind = in.oneByte();
-            if (kind != Tombstone.KIND) {
-                RecordVersion.read(kind, bytes, in);
-                continue;
-            }
-            long clock = in.fixedLong();
-            long tick = in.varLong();
-            if (tick >= Long.MAX_VALUE - oldestTicks.get(clock)) {
-                tombstones.add(Tombstone.readRest(clock, tick, bytes, in));
-            } else {
-                Tombstone.skipRest(in);
+        for (EntryScanner entry = new EntryScanner(bytes, from, bytes.length - from); entry.next(); ) {
+            if (entry.isTombstone() && entry.tick >= Long.MAX_VALUE - oldestTicks.get(entry.clock)) {
+                tombstones.add(entry.tombstone());
             }
         }
         return new TombstoneSet(tombstones);

@@ -1,6 +1,5 @@
 package tideline.record.merge;
 
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Tag;
 
@@ -21,22 +20,8 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
     /** A {@code latest} put or delete, which hides everything older in the record. */
     public static final int LATEST_WHOLE = 2;
 
-    static RecordVersion read(int kind, byte[] bytes, ByteReader in) {
-        long stamp = in.fixedLong();
-        long clock = in.fixedLong();
-        long tick = in.varLong();
-        int namesSize = (int) in.varLong();
-        int valuesSize = (int) in.varLong();
-        int names = in.skip(namesSize);
-        int values = in.skip(valuesSize);
-        return new RecordVersion(
-                kind,
-                stamp,
-                clock,
-                tick,
-                new EntrySlice(bytes, names, values),
-                new EntrySlice(bytes, values, in.position()));
-    }
+    /** The value of a claim that the record exists. */
+    static final EntrySlice EXISTS = EntrySlice.of("true");
 
     public static void writeHead(
             int kind, long stamp, long clock, long tick, int namesSize, int valuesSize, ByteWriter out) {

@@ -30,7 +30,7 @@ public record StoredCell(
 
     /** A version of this cell alone. The merge rules ask only whether it has a value, so any will do. */
     RecordVersion asVersion(EntrySlice name) {
-        return head.with(name, hasValue() ? Entries.EXISTS : EntrySlice.NONE);
+        return head.with(name, hasValue() ? RecordVersion.EXISTS : EntrySlice.NONE);
     }
 
     int heapBytes() {

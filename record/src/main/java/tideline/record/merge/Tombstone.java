@@ -1,6 +1,5 @@
 package tideline.record.merge;
 
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 
 /**
@@ -20,21 +19,6 @@ public record Tombstone(long clock, long tick, long removerClock, long removerTi
 
     /** Not counting its field. */
     public static final int LEAST_BYTES = 19;
-
-    static Tombstone read(byte[] bytes, ByteReader in) {
-        return readRest(in.fixedLong(), in.varLong(), bytes, in);
-    }
-
-    static Tombstone readRest(long clock, long tick, byte[] bytes, ByteReader in) {
-        return new Tombstone(clock, tick, in.fixedLong(), in.varLong(), EntrySlice.read(bytes, in));
-    }
-
-    /** Passes over all that follows the tick. */
-    static void skipRest(ByteReader in) {
-        in.fixedLong();
-        in.varLong();
-        EntrySlice.skip(in);
-    }
 
     public void writeTo(ByteWriter out) {
         out.oneByte(KIND).fixedLong(clock).varLong(tick).fixedLong(removerClock).varLong(removerTick);

@@ -41,20 +41,19 @@ public final class RecordEdits {
         return key;
     }
 
-    /** Whether the edits name too many fields for one standing, and must be {@linkplain #takeInParts taken in parts}. */
+    /** Whether the edits name too many fields for one index of live values, and must be {@linkplain #takeInParts taken in parts}. */
     public boolean isWide() {
         return pending.size() > 1 && fields > MAX_FIELDS_AT_ONCE;
     }
 
     /** Of a large record, it reads only the fields that these edits name. */
-    public LiveValueIndex standingIn(StoredRecord held, Lineage lineage, String writer) {
-        return switch (held) {
-            case RecordState state -> new LiveValueIndex(state, lineage, writer);
-            case LargeRecord large -> standingIn(large, pending, lineage, writer);
-        };
+    public LiveValueIndex liveValuesIn(StoredRecord held, Lineage lineage, String writer) {
+        return held instanceof RecordState state
+                ? new LiveValueIndex(state, lineage, writer)
+                : liveValuesIn(LargeRecord.of(held), pending, lineage, writer);
     }
 
-    /** Changes the standing to be as after these edits. */
+    /** Changes the index to be as after these edits. */
     public void takeInto(LiveValueIndex liveValues) {
         take(pending, liveValues);
     }
@@ -66,15 +65,11 @@ public final class RecordEdits {
 
     /** @param partFields the most that a part of more than one edit may name */
     public void takeInParts(StoredRecord held, Lineage lineage, String writer, int partFields) {
-        List<EntrySource> sources = new ArrayList<>(
-                switch (held) {
-                    case RecordState state -> List.of(EntrySource.of(state.bytes(), 0, state.bytes().length));
-                    case LargeRecord large -> large.sources();
-                });
+        List<EntrySource> sources = new ArrayList<>(held.sources());
         while (writes.size() < pending.size()) {
             int from = writes.size();
             List<Pending> part = partFrom(from, partFields);
-            take(part, standingIn(new LargeRecord(sources), part, lineage, writer));
+            take(part, liveValuesIn(new LargeRecord(sources), part, lineage, writer));
             var entries = new ByteWriter();
             writes.subList(from, writes.size()).forEach(write -> Entries.append(write, entries));
             sources.add(EntrySource.of(entries.toBytes(), 0, entries.size()));
@@ -113,7 +108,7 @@ public final class RecordEdits {
         return pending.subList(from, to);
     }
 
-    private LiveValueIndex standingIn(LargeRecord held, List<Pending> part, Lineage lineage, String writer) {
+    private LiveValueIndex liveValuesIn(LargeRecord held, List<Pending> part, Lineage lineage, String writer) {
         Set<EntrySlice> names = new HashSet<>(List.of(EntrySlice.NONE));
         part.forEach(each -> each.edit().fields().forEach(field -> names.add(EntrySlice.of(field.name()))));
         return new LiveValueIndex(new UnreadFields(held, names), lineage, writer, budget);

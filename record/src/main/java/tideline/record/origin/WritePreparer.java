@@ -79,7 +79,7 @@ public final class WritePreparer {
         if (record.isWide()) {
             record.takeInParts(stored, lineage, writer);
         } else {
-            record.takeInto(record.standingIn(stored, lineage, writer));
+            record.takeInto(record.liveValuesIn(stored, lineage, writer));
         }
     }
 }

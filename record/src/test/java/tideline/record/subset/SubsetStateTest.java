@@ -16,11 +16,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.record.Field;
 import tideline.record.Merged;
+import tideline.record.merge.EntryScanner;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RandomHistory;
@@ -192,8 +192,8 @@ class SubsetStateTest {
 
         private static List<RecordEntry> entriesOf(byte[] bytes) {
             List<RecordEntry> entries = new ArrayList<>();
-            for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
-                entries.add(RecordEntry.read(bytes, in));
+            for (var entry = new EntryScanner(bytes, 0, bytes.length); entry.next(); ) {
+                entries.add(entry.isTombstone() ? entry.tombstone() : entry.version());
             }
             return entries;
         }

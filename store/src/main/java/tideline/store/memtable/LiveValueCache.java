@@ -128,7 +128,7 @@ public final class LiveValueCache {
         }
         StoredRecord held = view.find(record.key());
         boolean isCostly = held instanceof RecordState state && state.bytes().length >= COSTLY_BYTES;
-        return new Found(record.standingIn(held, lineage, writer), isCostly);
+        return new Found(record.liveValuesIn(held, lineage, writer), isCostly);
     }
 
     private boolean recurs(Key key) {

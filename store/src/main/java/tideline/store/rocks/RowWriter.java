@@ -57,11 +57,9 @@ public final class RowWriter implements AutoCloseable {
 
     /** Replaces a row with references to some blobs, and more entries besides. */
     public void put(byte[] key, List<BlobRef> blobs, StoredRecord entries) {
-        StoredRow stored = switch (entries) {
-            case RecordState state ->
-                store(key, EntrySource.of(ByteBuffer.wrap(state.reduced().bytes())));
-            case LargeRecord large -> store(key, large.reduceQuickly());
-        };
+        StoredRow stored = entries instanceof RecordState state
+                ? store(key, EntrySource.of(ByteBuffer.wrap(state.reduced().bytes())))
+                : store(key, LargeRecord.of(entries).reduceQuickly());
         List<BlobRef> all = new ArrayList<>(blobs);
         all.addAll(stored.blobs());
         ByteWriter out = keyAndValue(key, all, stored.entries());

@@ -28,18 +28,7 @@ public abstract class RowCursor {
                 return false;
             }
         };
-        switch (record) {
-            case LargeRecord large -> cursor.showLarge(key, large);
-            case RecordState(var state) ->
-                cursor.show(
-                        new ByteWriter(key.length + state.length)
-                                .raw(key)
-                                .raw(state)
-                                .buffer(),
-                        0,
-                        key.length,
-                        key.length + state.length);
-        }
+        cursor.show(key, record, new ByteWriter());
         return cursor;
     }
 
@@ -52,6 +41,16 @@ public abstract class RowCursor {
         this.stateFrom = stateFrom;
         this.end = end;
         this.large = null;
+    }
+
+    /** @param buffer holds the row, unless it is large */
+    protected final void show(byte[] key, StoredRecord record, ByteWriter buffer) {
+        if (record instanceof RecordState(var state)) {
+            buffer.clear();
+            show(buffer.raw(key).raw(state).buffer(), 0, key.length, buffer.size());
+        } else {
+            showLarge(key, LargeRecord.of(record));
+        }
     }
 
     protected final void showLarge(byte[] key, LargeRecord record) {

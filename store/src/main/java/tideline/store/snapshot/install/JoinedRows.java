@@ -11,8 +11,6 @@ import tideline.clock.CachedCausalContext;
 import tideline.record.merge.Entries;
 import tideline.record.merge.EntrySource;
 import tideline.record.merge.ImpliedTombstones;
-import tideline.record.merge.LargeRecord;
-import tideline.record.merge.RecordState;
 import tideline.record.merge.StoredRecord;
 import tideline.store.rocks.SpillFile;
 import tideline.store.row.KeyRange;
@@ -66,13 +64,13 @@ final class JoinedRows extends RowCursor {
             lastKey = key;
             takeTheirs(key);
             if (isOwn) {
-                List<EntrySource> merged = new ArrayList<>(sourcesOf(own.state()));
+                List<EntrySource> merged = new ArrayList<>(own.state().sources());
                 merged.addAll(fresh.sources());
                 ImpliedTombstones.find(recordOf(merged), recordOf(theirs.sources()), maps.reclaimed(), fresh::add);
                 stepOwn();
             }
             if (!fresh.isEmpty()) {
-                show(key, recordOf(fresh.sources()));
+                show(key, recordOf(fresh.sources()), scratch);
                 return true;
             }
         }
@@ -91,16 +89,6 @@ final class JoinedRows extends RowCursor {
         }
     }
 
-    private void show(byte[] key, StoredRecord entries) {
-        switch (entries) {
-            case LargeRecord large -> showLarge(key, large);
-            case RecordState(var bytes) -> {
-                scratch.clear();
-                show(scratch.raw(key).raw(bytes).buffer(), 0, key.length, scratch.size());
-            }
-        }
-    }
-
     private void stepOwn() {
         hasOwn = own.next() && range.reaches(own);
     }
@@ -114,13 +102,6 @@ final class JoinedRows extends RowCursor {
             page = pages.next();
         }
         page = range.reaches(page) ? page : null;
-    }
-
-    private static List<EntrySource> sourcesOf(StoredRecord record) {
-        return switch (record) {
-            case LargeRecord large -> large.sources();
-            case RecordState(var bytes) -> List.of(EntrySource.of(bytes, 0, bytes.length));
-        };
     }
 
     private static StoredRecord recordOf(List<EntrySource> sources) {
