@@ -114,7 +114,7 @@ public final class DataFolder implements Closeable {
     }
 
     /** Undoes the setting up of a new folder. */
-    public void erase() throws IOException {
+    public void erase() {
         for (Path part : List.of(store(), log(), path.resolve(IDENTITY), path.resolve("lock"))) {
             FileTrees.delete(part);
         }

@@ -257,17 +257,11 @@ public final class Server implements AutoCloseable {
 
     /** Makes up the reserve, and deletes what was set aside once nothing more can be wanted of it. */
     private boolean tidy(boolean storesAreReplaceable) {
-        try {
-            if (storesAreReplaceable) {
-                folder.quarantine().makeRoom();
-            }
-            boolean reserved = folder.reserve().refill();
-            return replica.state() != ReplicaState.RESTORING
-                    && folder.quarantine().clearIfSpent()
-                    && reserved;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (storesAreReplaceable) {
+            folder.quarantine().makeRoom();
         }
+        boolean reserved = folder.reserve().refill();
+        return replica.state() != ReplicaState.RESTORING && folder.quarantine().clearIfSpent() && reserved;
     }
 
     private Metrics.Vitals vitals() {

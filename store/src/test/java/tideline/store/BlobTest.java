@@ -18,7 +18,7 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 import tideline.store.api.View;
 import tideline.store.rocks.BlobKeys;
 import tideline.store.rocks.DiskView;

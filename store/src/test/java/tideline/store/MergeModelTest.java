@@ -28,12 +28,12 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
-import tideline.record.merge.EntrySource;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.StoredRecord;
+import tideline.record.large.LargeRecord;
+import tideline.record.large.StreamedReduction;
 import tideline.record.merge.ImpliedTombstones;
-import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.StoredRecord;
-import tideline.record.merge.StreamedReduction;
 import tideline.record.origin.WritePreparer;
 
 /** The merge rules alone against the model. With no disk, it can afford far more histories than {@link StoreModelTest}. */

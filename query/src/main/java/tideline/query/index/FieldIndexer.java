@@ -10,7 +10,7 @@ import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentBuilder;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 import tideline.record.subset.FieldSubset;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;

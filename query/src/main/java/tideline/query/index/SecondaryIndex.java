@@ -16,7 +16,7 @@ import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentFolder;
 import tideline.query.segment.SegmentLevels;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 import tideline.store.api.View;
 import tideline.store.row.KeyRange;
 import tideline.store.row.MergedCursor;

@@ -4,6 +4,8 @@ import java.util.List;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.block.DecodedBlock;
 import tideline.record.block.WriteShape;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
 
 /** Does what {@link Entries#append} does, for the rows of a block, without making an object of each. */
 public final class BlockEntries {

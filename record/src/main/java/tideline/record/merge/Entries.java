@@ -12,6 +12,14 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
+import tideline.record.entry.EntryReducer;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
+import tideline.record.entry.TombstoneSet;
+import tideline.record.large.LargeRecord;
 
 /** Makes and reduces strings of entries inside a caller's buffers, for a store that does so millions of times. */
 public final class Entries {

@@ -10,6 +10,15 @@ import java.util.stream.IntStream;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.Tag;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.StoredRecord;
+import tideline.record.entry.Tombstone;
+import tideline.record.large.FieldEntries;
+import tideline.record.large.GarbageMarks;
+import tideline.record.large.LargeRecord;
+import tideline.record.large.SortedFieldScan;
+import tideline.record.large.StoredCell;
 
 /**
  * Works out, from a peer's whole record, the tombstones that the peer has reclaimed and this replica never had.

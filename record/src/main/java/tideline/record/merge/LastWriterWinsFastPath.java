@@ -2,9 +2,12 @@ package tideline.record.merge;
 
 import java.util.Arrays;
 import tideline.base.bytes.ByteWriter;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
 
 /**
- * A shortcut past the {@link EntryReducer} for {@code latest} patches to the same fields, of which only the newest counts.
+ * A shortcut past the {@code EntryReducer} for {@code latest} patches to the same fields, of which only the newest counts.
  * Such writes are what meets most often in one record, and this settles them without allocating.
  */
 final class LastWriterWinsFastPath {

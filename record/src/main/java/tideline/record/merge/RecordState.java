@@ -15,6 +15,15 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.Merged.Conflict;
 import tideline.record.Write;
+import tideline.record.entry.EntryReducer;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.FieldNumbers;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.StoredRecord;
+import tideline.record.entry.Tombstone;
+import tideline.record.entry.TombstoneSet;
 
 /**
  * What some writes to one record add up to. Merging is commutative, associative and idempotent.

@@ -1,5 +1,8 @@
 package tideline.record.merge;
 
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.RecordVersion;
+
 /**
  * What a glance at a string of entries tells about conflicts, without merging them. A value loses and stays only beneath
  * a newer {@code keep} value.

@@ -18,13 +18,13 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.FieldEntries;
-import tideline.record.merge.FieldNumbers;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.FieldNumbers;
+import tideline.record.entry.RecordVersion;
+import tideline.record.large.FieldEntries;
+import tideline.record.large.SortedFieldScan;
+import tideline.record.large.StoredCell;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.RecordVersion;
-import tideline.record.merge.SortedFieldScan;
-import tideline.record.merge.StoredCell;
 
 /**
  * Whose values stand in each field of one record, as its origin makes one write after another. Each new write outranks

@@ -11,12 +11,12 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Replaced;
 import tideline.record.Write;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.StoredRecord;
+import tideline.record.large.LargeRecord;
 import tideline.record.merge.Entries;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.StoredRecord;
 
 /** The edits that one commit makes to one record, in order, and once it has been read, the writes that they become. */
 public final class RecordEdits {

@@ -2,7 +2,7 @@ package tideline.record.origin;
 
 import java.util.concurrent.atomic.AtomicLong;
 import tideline.base.budget.HeapShare;
-import tideline.record.merge.EntrySlice;
+import tideline.record.entry.EntrySlice;
 
 /**
  * Bounds the memory that one commit takes to say what it replaces. A request's size says nothing about that: a delete

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import tideline.clock.Tag;
 import tideline.record.Replaced;
-import tideline.record.merge.EntrySlice;
+import tideline.record.entry.EntrySlice;
 
 /**
  * The values that one {@code keep} write replaces, in their shortest form. Where a clock has nothing left in the record

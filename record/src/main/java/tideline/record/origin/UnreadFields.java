@@ -1,13 +1,13 @@
 package tideline.record.origin;
 
 import java.util.Set;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.EntryStream;
-import tideline.record.merge.GarbageMarks;
-import tideline.record.merge.LargeRecord;
-import tideline.record.merge.RecordEntry;
-import tideline.record.merge.RecordVersion;
-import tideline.record.merge.SortedFieldScan;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
+import tideline.record.large.EntryStream;
+import tideline.record.large.GarbageMarks;
+import tideline.record.large.LargeRecord;
+import tideline.record.large.SortedFieldScan;
 
 /**
  * The fields of a large record that a {@link LiveValueIndex} does not index. No edit of the commit names them, so they matter

@@ -13,7 +13,7 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Write;
-import tideline.record.merge.StoredRecord;
+import tideline.record.entry.StoredRecord;
 
 /** Makes writes of a client's edits. This is the only place that reads before it writes, and only for {@code keep}. */
 public final class WritePreparer {

@@ -6,8 +6,8 @@ import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.Tombstone;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.Tombstone;
 
 /**
  * What many of a page's entries have in common. Tombstones that follow one another and differ only in their field count

@@ -8,9 +8,9 @@ import tideline.record.block.Block;
 import tideline.record.column.ColumnReader;
 import tideline.record.column.NumberReader;
 import tideline.record.column.TextColumn;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.RecordVersion;
-import tideline.record.merge.Tombstone;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
 
 /**
  * Gives back, one at a time, the rows that a {@link PageWriter} packed. It trusts nothing, and proves that every entry

@@ -9,9 +9,9 @@ import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.column.ColumnWriter;
 import tideline.record.column.Longs;
-import tideline.record.merge.EntryScanner;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.Tombstone;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.Tombstone;
 
 /**
  * Packs some records' keys and entries, as a snapshot carries them. A page is columns: the {@link PageClocks}, the keys,

@@ -6,7 +6,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
 import tideline.record.column.ColumnReader;
 import tideline.record.column.ColumnWriter;
-import tideline.record.merge.Tombstone;
+import tideline.record.entry.Tombstone;
 
 /**
  * The tags and stamps that play one part in a page: those of one kind of version, those that tombstones reach, or those of

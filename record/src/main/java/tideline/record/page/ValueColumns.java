@@ -7,7 +7,7 @@ import tideline.base.bytes.ByteReader;
 import tideline.clock.Stamps;
 import tideline.record.column.ColumnWriter;
 import tideline.record.column.Longs;
-import tideline.record.merge.EntrySlice;
+import tideline.record.entry.EntrySlice;
 
 /**
  * The values of a page's versions: a column for each name, whatever shapes it occurs in. No JSON is empty, so that stands

@@ -8,7 +8,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.Stamps;
 import tideline.record.column.ColumnReader;
 import tideline.record.column.TextColumn;
-import tideline.record.merge.EntrySlice;
+import tideline.record.entry.EntrySlice;
 
 /** Reads a page's {@link ValueColumns}, a version at a time. */
 final class ValueReader {

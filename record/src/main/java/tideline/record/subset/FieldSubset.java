@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.merge.EntryScanner;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.EntryStream;
-import tideline.record.merge.LargeRecord;
-import tideline.record.merge.RecordEntry;
-import tideline.record.merge.RecordVersion;
-import tideline.record.merge.Tombstone;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
+import tideline.record.large.EntryStream;
+import tideline.record.large.LargeRecord;
 
 /**
  * A few of a record's fields, which picks out the entries that bear on them. Those merge by the usual rules, and then

@@ -4,9 +4,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.LongTable;
-import tideline.record.merge.EntryScanner;
-import tideline.record.merge.EntrySlice;
-import tideline.record.merge.RecordVersion;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
 
 /**
  * The merge state of a {@link FieldSubset} of one record, for an index, which must learn what a patch does to those

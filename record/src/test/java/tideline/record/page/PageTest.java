@@ -22,10 +22,10 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
-import tideline.record.merge.EntrySlice;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.RecordVersion;
-import tideline.record.merge.Tombstone;
 
 class PageTest {
     private static final long LAST_TICK = 1_000_000;

@@ -20,13 +20,13 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.record.Field;
 import tideline.record.Merged;
-import tideline.record.merge.EntryScanner;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
+import tideline.record.entry.EntryScanner;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
+import tideline.record.large.LargeRecord;
 import tideline.record.merge.RandomHistory;
-import tideline.record.merge.RecordEntry;
-import tideline.record.merge.RecordVersion;
-import tideline.record.merge.Tombstone;
 
 /**
  * Holds the state of two fields, which forgets tombstones, against the whole record's through random histories. Each

@@ -50,7 +50,7 @@ public final class Quarantine {
     }
 
     /** The writes that only the stores here had, on this disk. Reads every segment's head. */
-    public List<ClockMap> onlyInStores() throws IOException {
+    public List<ClockMap> onlyInStores() {
         return logs().stream().flatMap(log -> log.cutoff().stream()).toList();
     }
 
@@ -58,7 +58,7 @@ public final class Quarantine {
      * Deletes the stores here if their successor needs the room. Even a damaged store may be the last copy of its
      * writes, so the caller must know of another.
      */
-    public void makeRoom() throws IOException {
+    public void makeRoom() {
         for (Path store : setAside("store")) {
             if (FileTrees.sizeBytes(store) > new FileDisk(folder).usableBytes() / 2) {
                 FileTrees.delete(store);
@@ -71,12 +71,12 @@ public final class Quarantine {
     }
 
     /** Oldest first. */
-    public List<SalvagedLog> logs() throws IOException {
+    public List<SalvagedLog> logs() {
         return logDisks().stream().map(SalvagedLog::new).toList();
     }
 
     /** Hands a log that has not begun what its predecessor knew of the fleet and of the lineage. */
-    public void bequeath(Disk log) throws IOException {
+    public void bequeath(Disk log) {
         List<Disk> predecessors = logDisks();
         if (predecessors.isEmpty() || Log.exists(log)) {
             return;
@@ -88,7 +88,7 @@ public final class Quarantine {
     }
 
     /** Deletes everything, unless a log here still has writes that the replica lacks. Returns whether it is empty. */
-    public boolean clearIfSpent() throws IOException {
+    public boolean clearIfSpent() {
         if (logDisks().stream().anyMatch(Log::exists)) {
             return false;
         }
@@ -96,11 +96,11 @@ public final class Quarantine {
         return true;
     }
 
-    private List<Disk> logDisks() throws IOException {
+    private List<Disk> logDisks() {
         return setAside("log").stream().<Disk>map(FileDisk::new).toList();
     }
 
-    private List<Path> setAside(String kind) throws IOException {
+    private List<Path> setAside(String kind) {
         return FileTrees.children(folder).stream()
                 .filter(path -> path.toString().endsWith("-" + kind))
                 .toList();

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.StoredRecord;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 

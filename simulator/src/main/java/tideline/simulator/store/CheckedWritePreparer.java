@@ -9,7 +9,7 @@ import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
-import tideline.record.merge.StoredRecord;
+import tideline.record.entry.StoredRecord;
 import tideline.record.origin.WritePreparer;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;

@@ -17,7 +17,7 @@ import tideline.log.Log;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 import tideline.record.origin.WritePreparer;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.QueryAudit;

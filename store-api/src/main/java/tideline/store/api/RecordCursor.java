@@ -3,7 +3,7 @@ package tideline.store.api;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.record.merge.StoredRecord;
+import tideline.record.entry.StoredRecord;
 
 /**
  * Walks some of a {@link View}'s keys in order, starting before the first. It stops at deleted records too: there may

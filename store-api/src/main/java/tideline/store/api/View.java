@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.record.merge.StoredRecord;
+import tideline.record.entry.StoredRecord;
 
 /** The store at one instant. For one thread at a time; cheap to take, but holds disk space until it is closed. */
 public interface View extends AutoCloseable {

@@ -2,8 +2,8 @@ package tideline.store.memtable;
 
 import java.util.random.RandomGenerator;
 import tideline.base.budget.Thresholds;
+import tideline.record.entry.EntrySource;
 import tideline.record.merge.Entries;
-import tideline.record.merge.EntrySource;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RowBuffers;
 import tideline.store.rocks.RowWriter;

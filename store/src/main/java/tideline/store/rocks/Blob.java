@@ -1,7 +1,7 @@
 package tideline.store.rocks;
 
 import java.nio.ByteBuffer;
-import tideline.record.merge.EntrySource;
+import tideline.record.entry.EntrySource;
 import tideline.store.api.StoreDamagedException;
 
 /** Reads a blob a chunk at a time, for as long as somebody retains the disk view. */

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.rocksdb.RocksIterator;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 import tideline.store.row.OperandList;
 import tideline.store.row.RowCursor;
 import tideline.store.row.RowKeys;

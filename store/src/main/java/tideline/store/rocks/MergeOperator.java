@@ -12,10 +12,10 @@ import java.lang.invoke.MethodHandles;
 import java.util.List;
 import org.rocksdb.Options;
 import tideline.base.bytes.ByteWriter;
+import tideline.record.entry.EntrySource;
+import tideline.record.large.LargeRecord;
+import tideline.record.large.StreamedReduction;
 import tideline.record.merge.Entries;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
-import tideline.record.merge.StreamedReduction;
 
 /**
  * Runs our merge rules inside RocksDB, which calls back into Java wherever two files hold the same key. So a record is

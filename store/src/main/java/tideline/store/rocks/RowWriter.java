@@ -13,11 +13,11 @@ import java.util.stream.Stream;
 import org.rocksdb.Options;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.StoredRecord;
+import tideline.record.large.LargeRecord;
+import tideline.record.large.StreamedReduction;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.StoredRecord;
-import tideline.record.merge.StreamedReduction;
 import tideline.store.row.RowCursor;
 
 /** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to a blob. */

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import tideline.record.merge.EntrySource;
+import tideline.record.entry.EntrySource;
 
 /** Scratch space for bytes that may be too many for the heap. It is gone once closed. For one thread at a time. */
 public final class SpillFile implements AutoCloseable {

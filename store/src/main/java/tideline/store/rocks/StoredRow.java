@@ -3,7 +3,7 @@ package tideline.store.rocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import tideline.record.merge.EntrySource;
+import tideline.record.entry.EntrySource;
 
 /** A row's value: references to any blobs, and then the entries that lie in the row itself, not necessarily reduced. */
 public record StoredRow(List<BlobRef> blobs, ByteBuffer entries) {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 
 /** Walks several cursors as one, and merges the rows that share a key. A tournament tree picks the lowest key. */
 public final class MergedCursor extends RowCursor {

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.StoredRecord;
+import tideline.record.large.LargeRecord;
 import tideline.record.merge.Entries;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.StoredRecord;
 
 /**
  * One record's entries, gathered from runs and files. They are copied together, and reduced along the way, for as long

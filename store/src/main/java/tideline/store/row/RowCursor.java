@@ -4,10 +4,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.Key;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.StoredRecord;
+import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
-import tideline.record.merge.StoredRecord;
 
 /**
  * Walks rows in ascending order of key. It starts before the first, and a row is valid until the next step. A row's key

@@ -9,8 +9,8 @@ import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
+import tideline.record.entry.EntrySource;
+import tideline.record.large.LargeRecord;
 
 /**
  * Immutable rows with distinct keys, in order. One array holds them all, so the collector has nothing to trace, and

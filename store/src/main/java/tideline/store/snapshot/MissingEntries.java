@@ -3,9 +3,9 @@ package tideline.store.snapshot;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
+import tideline.record.large.LargeRecord;
+import tideline.record.large.StreamedReduction;
 import tideline.record.merge.Entries;
-import tideline.record.merge.LargeRecord;
-import tideline.record.merge.StreamedReduction;
 import tideline.record.page.PageWriter;
 import tideline.store.row.RowCursor;
 

@@ -16,7 +16,7 @@ import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.record.merge.StoredRecord;
+import tideline.record.entry.StoredRecord;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 import tideline.sync.model.KeyInterval;

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
-import tideline.record.merge.StoredRecord;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.StoredRecord;
+import tideline.record.large.LargeRecord;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 

@@ -3,8 +3,8 @@ package tideline.store.snapshot.install;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.merge.EntrySource;
-import tideline.record.merge.LargeRecord;
+import tideline.record.entry.EntrySource;
+import tideline.record.large.LargeRecord;
 import tideline.store.rocks.SpillFile;
 
 /** Gathers one record's entries, on the heap while they are few and on disk beyond that. */

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import tideline.record.merge.EntrySource;
+import tideline.record.entry.EntrySource;
 import tideline.store.rocks.SpillFile;
 import tideline.store.rocks.StagedFiles;
 

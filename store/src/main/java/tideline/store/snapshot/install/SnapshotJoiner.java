@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.clock.ClockMap;
-import tideline.record.merge.EntrySource;
+import tideline.record.entry.EntrySource;
 import tideline.store.rocks.SpillFile;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;

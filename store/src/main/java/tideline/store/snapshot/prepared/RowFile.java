@@ -10,7 +10,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FramedFile;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 import tideline.store.row.RowCursor;
 
 /**

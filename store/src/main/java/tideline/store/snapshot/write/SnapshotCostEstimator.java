@@ -4,7 +4,7 @@ import java.util.List;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
-import tideline.record.merge.LargeRecord;
+import tideline.record.large.LargeRecord;
 import tideline.record.page.NumberedHeads;
 import tideline.record.page.PageWriter;
 import tideline.store.row.KeyRange;

@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -6,6 +6,11 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import tideline.record.entry.EntryReducer;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
+import tideline.record.entry.TombstoneSet;
 
 /** The cells and tombstones that a {@link LargeRecord} has in one field, which the {@link EntryReducer} can merge alone. */
 public final class FieldEntries {

@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +16,7 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.Merged.Conflict;
 import tideline.record.StreamedList;
+import tideline.record.entry.RecordVersion;
 
 /** Iterates a {@link LargeRecord}'s body or its conflicts, fetching each value only when its turn comes. */
 final class StreamedValues<T> implements Iterator<T> {

@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.entry;
 
 import tideline.base.bytes.ByteReader;
 import tideline.clock.CachedCausalContext;
@@ -57,7 +57,7 @@ public final class EntryScanner {
     }
 
     /** Whether the write that brought it is among these. A tombstone was brought by its remover. */
-    boolean isKnownTo(CachedCausalContext held) {
+    public boolean isKnownTo(CachedCausalContext held) {
         return isTombstone() ? held.covers(removerClock, removerTick) : held.covers(clock, tick);
     }
 

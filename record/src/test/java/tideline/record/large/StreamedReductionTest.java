@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -17,6 +17,8 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
+import tideline.record.entry.EntrySource;
+import tideline.record.merge.RecordState;
 
 class StreamedReductionTest {
     private static final Key KEY = new Key("things", "r");

@@ -1,6 +1,9 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import org.jspecify.annotations.Nullable;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.RecordVersion;
 
 /**
  * One field of a version in a {@link LargeRecord}, with the place of its value instead of the value.

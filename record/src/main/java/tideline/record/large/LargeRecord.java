@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -8,6 +8,10 @@ import tideline.base.budget.Thresholds;
 import tideline.clock.CachedCausalContext;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.StoredRecord;
+import tideline.record.entry.Tombstone;
 
 /**
  * A record whose entries are too many to merge on the heap. Patches can make one larger than any memory, so it is only

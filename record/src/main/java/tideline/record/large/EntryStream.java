@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,6 +6,11 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
 
 /**
  * One pass over a {@link LargeRecord}'s entries. A version comes with its names but without its values, which are read

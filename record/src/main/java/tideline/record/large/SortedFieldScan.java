@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +7,10 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
 
 /**
  * Gives a {@link LargeRecord}'s fields in order of name, each merged. Entries lie in no such order, so it goes through

@@ -1,9 +1,13 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
 
 /**
  * A {@link LargeRecord}'s entries less their garbage, a few at a time. One {@link SortedFieldScan} marks the garbage, and a

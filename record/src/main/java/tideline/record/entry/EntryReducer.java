@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.entry;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,7 +19,7 @@ import tideline.clock.LongTable;
  * <p>Whatever does away with a value stays, or gives way to something that would also have done so. Any part of a record's
  * entries can therefore be reduced alone, in any order and any number of times.
  */
-final class EntryReducer {
+public final class EntryReducer {
     private final TombstoneSet tombstones;
     private final SlotNumbers slots;
 
@@ -36,7 +36,7 @@ final class EntryReducer {
     }
 
     /** What is left of the versions, highest stamp first. */
-    static List<RecordVersion> reduce(List<RecordVersion> versions, TombstoneSet tombstones) {
+    public static List<RecordVersion> reduce(List<RecordVersion> versions, TombstoneSet tombstones) {
         return versions.size() <= 1 && tombstones.isEmpty()
                 ? versions
                 : new EntryReducer(tombstones, versions.size()).reduce(versions);

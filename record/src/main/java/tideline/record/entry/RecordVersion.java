@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.entry;
 
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Tag;
@@ -21,7 +21,7 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
     public static final int LATEST_WHOLE = 2;
 
     /** The value of a claim that the record exists. */
-    static final EntrySlice EXISTS = EntrySlice.of("true");
+    public static final EntrySlice EXISTS = EntrySlice.of("true");
 
     public static void writeHead(
             int kind, long stamp, long clock, long tick, int namesSize, int valuesSize, ByteWriter out) {
@@ -40,7 +40,7 @@ public record RecordVersion(int kind, long stamp, long clock, long tick, EntrySl
     }
 
     /** False only if it makes no claim that the record exists. A claim comes last, and its name is one zero byte. */
-    boolean mayClaim() {
+    public boolean mayClaim() {
         return names.size() > 0 && names.bytes()[names.to() - 1] == 0;
     }
 

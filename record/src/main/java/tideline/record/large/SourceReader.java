@@ -1,7 +1,9 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import java.nio.ByteBuffer;
 import tideline.base.bytes.ByteWriter;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.EntrySource;
 
 /** Reads an {@link EntrySource} from any position, and never fetches a stretch that it skips. */
 final class SourceReader {

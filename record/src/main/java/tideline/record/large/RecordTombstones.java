@@ -1,9 +1,13 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Tombstone;
 
 /**
  * The entries of a {@link LargeRecord} that act on every field: its newest {@code latest} put or delete, and for each

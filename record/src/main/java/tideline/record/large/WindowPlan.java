@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.large;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +7,9 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import tideline.base.bytes.ByteWriter;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
 
 /**
  * Guesses, from a sample of a record's names, where each window of a {@link SortedFieldScan} will end. Without that, a pass

@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.entry;
 
 import tideline.clock.LongTable;
 

@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,12 +17,6 @@ public record EntrySlice(byte[] bytes, int from, int to) implements Comparable<E
     /** As a value, a removed one. As a name, the record itself. */
     public static final EntrySlice NONE = new EntrySlice(new byte[1], 0, 1);
 
-    static EntrySlice read(byte[] bytes, ByteReader in) {
-        int from = in.position();
-        skip(in);
-        return new EntrySlice(bytes, from, in.position());
-    }
-
     static void skip(ByteReader in) {
         in.skip(Math.max(0, (int) in.upTo(in.remaining()) - 1));
     }
@@ -37,7 +31,7 @@ public record EntrySlice(byte[] bytes, int from, int to) implements Comparable<E
         return in.position();
     }
 
-    static void write(byte[] content, ByteWriter out) {
+    public static void write(byte[] content, ByteWriter out) {
         write(content, 0, content.length, out);
     }
 
@@ -78,7 +72,7 @@ public record EntrySlice(byte[] bytes, int from, int to) implements Comparable<E
         return size() == bytes.length ? this : new EntrySlice(Arrays.copyOfRange(bytes, from, to), 0, size());
     }
 
-    int contentSize() {
+    public int contentSize() {
         return to - contentFrom();
     }
 
@@ -86,7 +80,7 @@ public record EntrySlice(byte[] bytes, int from, int to) implements Comparable<E
         return bytes[from] == 0;
     }
 
-    byte[] content() {
+    public byte[] content() {
         return Arrays.copyOfRange(bytes, contentFrom(), to);
     }
 
@@ -109,7 +103,7 @@ public record EntrySlice(byte[] bytes, int from, int to) implements Comparable<E
     }
 
     /** In the order of the names' {@link #text}, which is that of a record's body. {@link #NONE} comes first. */
-    int compareAsText(EntrySlice other) {
+    public int compareAsText(EntrySlice other) {
         if (isNone() || other.isNone()) {
             return Boolean.compare(other.isNone(), isNone());
         }

@@ -1,4 +1,4 @@
-package tideline.record.merge;
+package tideline.record.entry;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +8,7 @@ import tideline.clock.LongTable;
  * A record's tombstones: for each clock and field, the one that reaches furthest. A contended record gathers many for
  * each, so they are found by hashing, and only those that are needed are ever sorted.
  */
-final class TombstoneSet {
+public final class TombstoneSet {
     private final SlotNumbers slots = new SlotNumbers();
     private final List<Tombstone> furthest;
 
@@ -18,7 +18,7 @@ final class TombstoneSet {
     private final LongTable placesOfSlots = new LongTable(0);
     private boolean anyNamesField;
 
-    TombstoneSet(List<Tombstone> all) {
+    public TombstoneSet(List<Tombstone> all) {
         this.furthest = new ArrayList<>(all.size());
         this.placesOfClocks = new LongTable(Math.min(all.size(), SlotNumbers.USUAL_MOST_CLOCKS));
         for (Tombstone tombstone : all) {
@@ -45,7 +45,7 @@ final class TombstoneSet {
     }
 
     /** Sorted, less those that another one implies. */
-    List<Tombstone> list() {
+    public List<Tombstone> list() {
         List<Tombstone> needed = new ArrayList<>(furthest.size());
         for (Tombstone tombstone : furthest) {
             if (tombstone.field().isNone() || tombstone.tick() > reachInEveryField(tombstone.clock())) {
