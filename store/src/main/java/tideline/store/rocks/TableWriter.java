@@ -72,6 +72,11 @@ final class TableWriter implements AutoCloseable {
         }
     }
 
+    /** False for a build of RocksDB that does not export what {@link #keepInPageCache} calls. */
+    static boolean canKeepInPageCache() {
+        return Stream.of(DESTRUCTOR, CONSTRUCTOR, BYTE_ORDER).allMatch(RocksCApi::has);
+    }
+
     boolean isEmpty() {
         return file == null;
     }
@@ -121,7 +126,7 @@ final class TableWriter implements AutoCloseable {
      * would come from a disk that a catch-up keeps busy. Only C++ can ask otherwise, so the writer is made again in place.
      */
     private void keepInPageCache() {
-        if (Stream.of(DESTRUCTOR, CONSTRUCTOR, BYTE_ORDER).allMatch(RocksCApi::has)) {
+        if (canKeepInPageCache()) {
             long self = writer.getNativeHandle();
             Object order = RocksCApi.call(RocksCApi.function(BYTE_ORDER, 0));
             RocksCApi.call(RocksCApi.procedure(DESTRUCTOR, 1), self);
