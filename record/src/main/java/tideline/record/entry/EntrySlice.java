@@ -17,6 +17,12 @@ public record EntrySlice(byte[] bytes, int from, int to) implements Comparable<E
     /** As a value, a removed one. As a name, the record itself. */
     public static final EntrySlice NONE = new EntrySlice(new byte[1], 0, 1);
 
+    private static EntrySlice read(byte[] bytes, ByteReader in) {
+        int from = in.position();
+        skip(in);
+        return new EntrySlice(bytes, from, in.position());
+    }
+
     static void skip(ByteReader in) {
         in.skip(Math.max(0, (int) in.upTo(in.remaining()) - 1));
     }
