@@ -1,5 +1,7 @@
 package tideline.store.snapshot.prepared;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -32,8 +34,8 @@ final class RowFile extends RowCursor implements AutoCloseable {
 
     /** @param onLargeRow is given each such key, before any later row is shown */
     RowFile(Path path, Consumer<byte[]> onLargeRow) {
-        Disk.File found =
-                new FileDisk(path.getParent()).openToRead(path.getFileName().toString());
+        Disk.File found = new FileDisk(requireNonNull(path.getParent()))
+                .openToRead(path.getFileName().toString());
         if (found == null) {
             throw new UncheckedIOException(new NoSuchFileException(path.toString()));
         }
