@@ -62,9 +62,11 @@ The gain also shrinks as ids outnumber writes. Choosing a snapshot for a long ga
 
 ## What is left behind
 
-[snapshots.md](snapshots.md) has snapshots at size. `bin/tideline bench residue` measures what stays for good, in snapshot bytes, beside 41 for a live record:
+[snapshots.md](snapshots.md) has snapshots at size. `bin/tideline bench residue`, last in `accebff`, measures what stays for good, in snapshot bytes, beside 41 for a live record:
 
 | | `keep` | `latest` |
 |---|---|---|
 | a replaced value | 3.3 | 0.9 |
 | a deleted record | 7.9 | 3.7 |
+
+A later run, compressed and beside 40 bytes for a record, found that a delete leaves 5.7 bytes (`latest`: 4.7), and a replaced value 2.0 (0.9).

@@ -32,7 +32,7 @@ be proved so is checked value by value. Decoding is therefore the verification, 
 
 Two cases lost. With 250 collections, thousands of open columns no longer fit the cache. A block of one write only pays for opening them.
 
-`bench blocks`, two runs of each build in a busy spell, could not settle it. With the default heap, verifying took 789 and 1,526 ns before and 341 and 405
+`bench blocks` (last in `accebff`), two runs of each build in a busy spell, could not settle it. With the default heap, verifying took 789 and 1,526 ns before and 341 and 405
 after, but encoding 805 and 1,468 before and 1,912 and 2,567 after. With a fixed heap touched in advance, verifying took 377 and 392 against 390 and 369, and
 encoding 1,796 and 738 against 1,448 and 1,695. We suspect page faults in a growing heap, and trust the runs in turns more.
 

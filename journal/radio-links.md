@@ -26,7 +26,7 @@ logged, and then compared digests. The slow runs were stopped after 20 s. Mbit/s
 
 The target was 35 at 1%. In one more run the script was run 8 s into a transfer. The open link switched over at the next review, and finished in 27 s.
 
-**A thin link at the full rate.** 5 Mbit/s, 150 ms and 1% loss, with a depot of 4 cores taking 30,000 writes a second from 2,400 writers (`bench remote-train`), and a train
+**A thin link at the full rate.** 5 Mbit/s, 150 ms and 1% loss, with a depot of 4 cores taking 30,000 writes a second from 2,400 writers (`bench remote-train`, last in `accebff`), and a train
 of 2 cores. The live stream took 3.1 Mbit/s, and the train was `current` at every poll, ten a second, over 310 s outside the tunnels. It made up two tunnels of 120 s in
 119 and 118 s, at 4.7 Mbit/s, and the digests matched. Its state flickered for 2 to 6 s more, while its lag fell through the 4.5 s that `current` allows.
 This was write by write, before compacted transfers existed. With them, and through a proxy that loses nothing, the same gap on the same link switched to compacted and took 61 and 65 s.

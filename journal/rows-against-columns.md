@@ -7,7 +7,7 @@ zstd level 1 first (`5aedd2e`), and then columns (`e3f8e66`; see [the format](..
 These figures are for the format as it was then. [Decoding](decoding-blocks.md) and [other shapes](bytes-of-other-shapes.md) were reworked later.
 
 Sizes include the header, with 2,400 writers' random clock ids, skewed wall clocks and replaced tags. The size tables share
-one seed: up to 262,144 writes, taken after 18 million, over 10 million assets. `bin/tideline bench blocks` repeats
+one seed: up to 262,144 writes, taken after 18 million, over 10 million assets. `bin/tideline bench blocks`, last in `accebff`, repeats
 the columns' figures; other seeds, some with a shorter lead-in, gave 9.2 to 9.8 for full blocks and 14.8 to 15.7 for 3,000.
 
 | bytes a write, by writes in a block | 1 | 25 | 300 | 1,000 | 3,000 | 6,000 | 16,384 | 32,768 | 65,536 |

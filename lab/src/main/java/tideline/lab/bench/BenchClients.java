@@ -34,21 +34,14 @@ final class BenchClients {
 
     /** @param group tells these writers from those of other replicas, and from those of the prepared history */
     BenchClients(Site site, Api api, int group, int writerCount) {
-        this(site.workload(), site.expected(), api, group, writerCount);
-    }
-
-    BenchClients(Workload workload, Expected expected, Api api, int group, int writerCount) {
+        Workload workload = site.workload();
         this.api = api;
-        this.expected = expected;
+        this.expected = site.expected();
         int first = (group + 1) * Workload.WRITERS;
         this.writers = IntStream.range(first, first + writerCount)
                 .mapToObj(workload::writer)
                 .toList();
         this.random = new SplittableRandom(workload.seed() + group);
-    }
-
-    static String pathOf(Key key) {
-        return "/v1/records/" + key.collection() + "/" + key.id();
     }
 
     /** Keeps writing in small batches until closed. */
@@ -102,7 +95,7 @@ final class BenchClients {
     /** The same, by another way than the usual client. */
     int send(Edit edit, String query, Sender sender) throws IOException, InterruptedException {
         expected.sending(edit);
-        String path = pathOf(edit.key()) + "?merge=" + Ndjson.word(edit.merge()) + query;
+        String path = Api.pathOf(edit.key()) + "?merge=" + Ndjson.word(edit.merge()) + query;
         Answer answer =
                 sender.send(edit.op().name(), path, edit.fields().isEmpty() ? new byte[0] : Ndjson.body(edit.fields()));
         expected.saved(edit, tagIn(answer.json().path("tag")));
@@ -110,7 +103,7 @@ final class BenchClients {
     }
 
     void read(Key key) throws IOException, InterruptedException {
-        Answer answer = api.get(pathOf(key));
+        Answer answer = api.get(Api.pathOf(key));
         boolean unknownYet = answer.status() == 503 && answer.state().equals("restoring");
         WrongResult.unless(answer.status() == 200 || answer.status() == 404 || unknownYet, "a read got %s", answer);
     }

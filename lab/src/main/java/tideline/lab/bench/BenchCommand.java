@@ -12,8 +12,6 @@ import picocli.CommandLine.Command;
             CatchUpBench.class,
             GapsBench.class,
             HistoryCommand.class,
-            EveningCommand.class,
-            EveningReportCommand.class,
             VerdictsBench.class,
             StormBench.class,
             YardBench.class,
@@ -22,14 +20,11 @@ import picocli.CommandLine.Command;
             SnapshotBench.class,
             WeekendBench.class,
             SteadyBench.class,
-            RemoteTrainBench.class,
             FlappingBench.class,
             LocalWritesBench.class,
             QueriesBench.class,
-            ResidueBench.class,
             ReclaimBench.class,
             QueueBench.class,
-            BlocksBench.class,
             TarantoolBench.class
         })
 public final class BenchCommand {}

@@ -104,7 +104,7 @@ final class Expected {
     }
 
     private static @Nullable JsonNode read(Api replica, Key key) throws IOException, InterruptedException {
-        Answer answer = replica.get(BenchClients.pathOf(key));
+        Answer answer = replica.get(Api.pathOf(key));
         return answer.status() == 404 ? null : answer.json();
     }
 }

@@ -102,7 +102,8 @@ final class GapsBench extends Benchmark {
         if (kept != null) {
             return CompletableFuture.completedFuture(folder);
         }
-        HistoryPlan plan = HistoryPlan.of(site, longestGapMinutes + MINUTES_BEFORE_FIRST_DEPARTURE);
+        HistoryPlan plan =
+                HistoryPlan.of(site.workload(), site.rate(), longestGapMinutes + MINUTES_BEFORE_FIRST_DEPARTURE);
         HistoryArchive.create(folder, plan);
         return Parallel.start(() -> {
             HistoryArchive.record(folder, plan);

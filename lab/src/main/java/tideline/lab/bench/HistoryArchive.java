@@ -29,7 +29,7 @@ import tideline.record.block.Block;
  * <p>Each file appears whole, and a reader waits for one that is missing. So folders can be built while the history is
  * still being recorded.
  */
-final class HistoryArchive {
+public final class HistoryArchive {
     private static final String PLAN = "plan.json";
     private static final String SAMPLE = "sample.json";
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -39,7 +39,7 @@ final class HistoryArchive {
     private final HistoryPlan plan;
 
     /** @param folder a local one, or one that a web server offers */
-    HistoryArchive(URI folder) throws IOException, InterruptedException {
+    public HistoryArchive(URI folder) throws IOException, InterruptedException {
         this.folder = URI.create(folder.toString().replaceFirst("/?$", "/"));
         this.plan = JSON.readValue(await(PLAN), HistoryPlan.class);
     }
@@ -76,7 +76,7 @@ final class HistoryArchive {
         publish(folder.resolve(SAMPLE), JSON.writeValueAsBytes(expected.sample()));
     }
 
-    HistoryPlan plan() {
+    public HistoryPlan plan() {
         return plan;
     }
 

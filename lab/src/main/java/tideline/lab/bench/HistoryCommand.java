@@ -15,7 +15,7 @@ import tideline.server.text.Units;
         name = "history",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
-        description = "Records a fleet's history with a fresh seed, for 'evening' or 'gaps' to build replicas from.")
+        description = "Records a fleet's history with a fresh seed, for 'gaps' or the rig to build replicas from.")
 final class HistoryCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "Where to put it. The defaults take 12 GB.")
     @SuppressWarnings("NullAway.Init") // picocli sets it

@@ -7,15 +7,14 @@ import tideline.lab.workload.Workload;
  * What a {@link HistoryArchive} holds: the loading of every asset, and then so many minutes of the fleet's writes.
  * It is cut into numbered parts, first one for each million assets and then one for each minute.
  */
-record HistoryPlan(long seed, int assets, RecordShape shape, int writesPerSecond, int minutes) {
+public record HistoryPlan(long seed, int assets, RecordShape shape, int writesPerSecond, int minutes) {
     static final int ASSETS_PER_PART = 1_000_000;
 
-    static HistoryPlan of(Site site, int minutes) {
-        Workload workload = site.workload();
-        return new HistoryPlan(workload.seed(), workload.assets(), workload.shape(), site.rate(), minutes);
+    static HistoryPlan of(Workload workload, int writesPerSecond, int minutes) {
+        return new HistoryPlan(workload.seed(), workload.assets(), workload.shape(), writesPerSecond, minutes);
     }
 
-    Workload workload() {
+    public Workload workload() {
         return new Workload(seed, assets, shape);
     }
 
@@ -32,7 +31,7 @@ record HistoryPlan(long seed, int assets, RecordShape shape, int writesPerSecond
     }
 
     /** How many parts a replica holds that has missed the last so many minutes. */
-    int partsBefore(int gapMinutes) {
+    public int partsBefore(int gapMinutes) {
         if (gapMinutes > minutes) {
             throw new IllegalArgumentException(
                     "a gap of %d minutes is longer than the history, which has %d".formatted(gapMinutes, minutes));

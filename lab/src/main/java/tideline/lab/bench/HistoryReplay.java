@@ -9,19 +9,19 @@ import tideline.clock.Lineage;
 import tideline.record.block.Block;
 
 /** Builds replicas' folders from an archived history. Each is left with no compaction due, as a running replica is. */
-final class HistoryReplay {
-    static final Duration LOG_RETENTION = Duration.ofHours(6);
+public final class HistoryReplay {
+    public static final Duration LOG_RETENTION = Duration.ofHours(6);
 
     private final HistoryArchive archive;
     private final HistoryPlan plan;
 
-    HistoryReplay(HistoryArchive archive) {
+    public HistoryReplay(HistoryArchive archive) {
         this.archive = archive;
         this.plan = archive.plan();
     }
 
     /** Adds parts to a train's store, up to but not including {@code toPart}. No peer will ask for its log. */
-    void train(Path path, String name, int fromPart, int toPart) throws IOException, InterruptedException {
+    public void train(Path path, String name, int fromPart, int toPart) throws IOException, InterruptedException {
         try (PreparedFolder folder = new PreparedFolder(path, name, new Lineage())) {
             replay(folder, name, fromPart, toPart, (_, blocks) -> folder.apply(blocks));
             folder.cutLog();
@@ -30,7 +30,7 @@ final class HistoryReplay {
     }
 
     /** Makes a depot that has all of the history, and the last six hours in its log. */
-    void depot(Path path, String name, long endMillis) throws IOException, InterruptedException {
+    public void depot(Path path, String name, long endMillis) throws IOException, InterruptedException {
         int firstLogged = plan.partsBefore(Math.min(plan.minutes(), (int) LOG_RETENTION.toMinutes()));
         try (PreparedFolder folder = new PreparedFolder(path, name, new Lineage())) {
             replay(folder, name, 0, plan.preloadParts(), (_, blocks) -> folder.apply(blocks));

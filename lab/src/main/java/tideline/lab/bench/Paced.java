@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * Makes calls at a fixed rate, whether or not earlier ones have been answered. Each is timed from when it was due, so
  * a stall counts against every call that it held up.
  */
-final class Paced implements AutoCloseable {
+public final class Paced implements AutoCloseable {
     private static final int MOST_UNANSWERED = 64;
 
-    interface Call {
+    public interface Call {
         void make() throws IOException, InterruptedException;
     }
 
@@ -25,7 +25,7 @@ final class Paced implements AutoCloseable {
     private volatile @Nullable Exception failure;
 
     /** @param calls is asked on one thread */
-    Paced(double perSecond, Supplier<Call> calls) {
+    public Paced(double perSecond, Supplier<Call> calls) {
         pacer = Thread.ofPlatform().daemon().name("pacer").start(() -> pace(perSecond, calls));
     }
 

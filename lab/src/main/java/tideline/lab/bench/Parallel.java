@@ -11,12 +11,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
 /** Does one slow thing to many replicas at once. */
-final class Parallel {
+public final class Parallel {
     interface Task<T, R> {
         R apply(T item) throws IOException, InterruptedException;
     }
 
-    interface Action<T> {
+    public interface Action<T> {
         void apply(T item) throws IOException, InterruptedException;
     }
 
@@ -38,7 +38,7 @@ final class Parallel {
         }
     }
 
-    static <T> void forEach(List<T> items, Action<T> action) throws IOException, InterruptedException {
+    public static <T> void forEach(List<T> items, Action<T> action) throws IOException, InterruptedException {
         map(items, item -> {
             action.apply(item);
             return item;

@@ -26,7 +26,7 @@ import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.wire.Membership;
 
 /** A replica's data folder, written by its own log and store but with no replica running. */
-final class PreparedFolder implements AutoCloseable {
+public final class PreparedFolder implements AutoCloseable {
     static final Membership MEMBERSHIP = new Membership(Membership.Stage.COMMITTED, null, List.of(1L));
 
     private static final LogLimits KEEP_ALL = LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -134,7 +134,7 @@ final class PreparedFolder implements AutoCloseable {
     }
 
     /** Makes an empty folder whose log is a symbolic link to another, which is emptied. */
-    static void createWithLogIn(Path path, String name, Path logFolder) throws IOException {
+    public static void createWithLogIn(Path path, String name, Path logFolder) throws IOException {
         FileTrees.delete(logFolder);
         try (DataFolder empty = claim(path, name)) {
             Files.delete(empty.log());

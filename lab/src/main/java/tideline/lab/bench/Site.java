@@ -1,7 +1,6 @@
 package tideline.lab.bench;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -11,10 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.workload.Workload;
@@ -23,28 +22,25 @@ import tideline.sync.model.Role;
 
 /** One run's scratch folder, certificates, replicas and links. Closing it leaves nothing behind. */
 final class Site implements AutoCloseable {
-
-    private final Path root;
+    private final LocalFleet fleet;
     private final Workload workload;
     private final SiteOptions options;
     private final @Nullable Path profile;
     private final CertificateAuthority authority;
     private final Expected expected;
-    private final List<ReplicaProcess> replicas = new CopyOnWriteArrayList<>();
-    private final List<LinkProxy> links = new ArrayList<>();
     private int trains;
     private boolean settled;
     private final Map<String, Path> crowd = new HashMap<>();
 
     Site(SiteOptions options) throws IOException, GeneralSecurityException {
         this.options = options;
-        this.root = Files.createTempDirectory(Files.createDirectories(options.dir), "tideline-bench-");
+        this.fleet = new LocalFleet(options.dir);
         this.workload = new Workload(options.seed, options.assets, options.shape);
         this.profile = options.profile == null
                 ? null
                 : Files.createDirectories(options.profile).toAbsolutePath();
         this.authority = options.authority == null
-                ? CertificateAuthority.create(root.resolve("certs"), "bench")
+                ? CertificateAuthority.create(fleet.folder().resolve("certs"), "bench")
                 : CertificateAuthority.open(options.authority);
         this.expected = new Expected(workload);
     }
@@ -78,7 +74,7 @@ final class Site implements AutoCloseable {
     }
 
     Path folderOf(String name) {
-        return crowd.getOrDefault(name, root.resolve(name));
+        return crowd.getOrDefault(name, fleet.folder().resolve(name));
     }
 
     /** Keeps trains that are there only as load away from the others: off the first train's cores, and on another disk. */
@@ -101,17 +97,14 @@ final class Site implements AutoCloseable {
 
     /** Not yet started. */
     ReplicaProcess depot(String name, String... flags) throws IOException {
-        return add(spec(name, Role.DEPOT).withFlags(flags));
+        return fleet.add(spec(name, Role.DEPOT).withFlags(flags));
     }
 
     /** As {@link #depot}, but confined to so many cores. Each further one has the next so many, if there are enough. */
     ReplicaProcess depotOn(int cores, String name, String... flags) throws IOException {
-        return add(spec(name, Role.DEPOT).withFlags(flags).withCores(Cores.ofDepot(replicas.size(), cores)));
-    }
-
-    /** As {@link #depot}, but listening for links at this address. */
-    ReplicaProcess depotAt(InetSocketAddress link, String name) throws IOException {
-        return add(spec(name, Role.DEPOT).listeningAt(link));
+        return fleet.add(spec(name, Role.DEPOT)
+                .withFlags(flags)
+                .withCores(Cores.ofDepot(replicas().size(), cores)));
     }
 
     /** The next train by number. It is not yet started, and its link is cut. */
@@ -131,25 +124,21 @@ final class Site implements AutoCloseable {
 
     /** A further link to a replica, which closes with the site. */
     LinkProxy linkTo(ReplicaProcess replica) throws IOException {
-        links.add(LinkProxy.to(replica.spec().link()));
-        return links.getLast();
+        return fleet.linkTo(replica.spec());
     }
 
     List<ReplicaProcess> replicas() {
-        return List.copyOf(replicas);
+        return fleet.replicas();
     }
 
     /** Starts the replicas that are not running. */
     void startAll() throws IOException, InterruptedException {
-        Parallel.forEach(
-                replicas.stream().filter(replica -> !replica.isRunning()).toList(), ReplicaProcess::start);
+        fleet.startAll();
     }
 
     /** Ends a train, and frees its disk. */
     void retire(Train train) throws IOException {
-        replicas.remove(train.replica());
-        train.replica().kill();
-        train.replica().wipe();
+        fleet.remove(train.replica());
     }
 
     /**
@@ -164,7 +153,7 @@ final class Site implements AutoCloseable {
     }
 
     void awaitIdle() throws IOException, InterruptedException {
-        Parallel.forEach(replicas.stream().filter(ReplicaProcess::isRunning).toList(), replica -> {
+        Parallel.forEach(replicas().stream().filter(ReplicaProcess::isRunning).toList(), replica -> {
             Meter meter;
             do {
                 Progress.update("waiting for %s to go idle", replica.spec().name());
@@ -176,16 +165,12 @@ final class Site implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (ReplicaProcess replica : replicas) {
-            if (profile != null) {
+        if (profile != null) {
+            for (ReplicaProcess replica : replicas()) {
                 keepProfile(replica, profile);
             }
-            replica.close();
         }
-        for (LinkProxy link : links) {
-            link.close();
-        }
-        FileTrees.delete(root);
+        fleet.close();
         for (Path folder :
                 crowd.values().stream().map(Path::getParent).distinct().toList()) {
             FileTrees.delete(folder);
@@ -201,7 +186,7 @@ final class Site implements AutoCloseable {
         own.forEach(LinkProxy::cut);
         ReplicaSpec spec = spec(Train.nameOf(number), Role.TRAIN)
                 .withPeers(own.stream().map(LinkProxy::address).toList());
-        return new Train(number, add(spec.withFlags(flags).withCores(cores)), own);
+        return new Train(number, fleet.add(spec.withFlags(flags).withCores(cores)), own);
     }
 
     private ReplicaSpec spec(String name, Role role) throws IOException {
@@ -211,11 +196,6 @@ final class Site implements AutoCloseable {
                 ? spec
                 : spec.withJavaOptions(
                         "-XX:StartFlightRecording=settings=profile,filename=" + profile.resolve(name + ".jfr"));
-    }
-
-    private ReplicaProcess add(ReplicaSpec spec) {
-        replicas.add(new ReplicaProcess(spec));
-        return replicas.getLast();
     }
 
     private static void keepProfile(ReplicaProcess replica, Path folder) throws IOException {

@@ -2,12 +2,12 @@ package tideline.lab.bench;
 
 /** A replica held or said something wrong, so the run's figures mean nothing. */
 @SuppressWarnings("AnnotateFormatMethod")
-final class WrongResult extends RuntimeException {
+public final class WrongResult extends RuntimeException {
     WrongResult(String message) {
         super(message);
     }
 
-    static void unless(boolean holds, String format, Object... values) {
+    public static void unless(boolean holds, String format, Object... values) {
         if (!holds) {
             throw new WrongResult(format.formatted(values));
         }

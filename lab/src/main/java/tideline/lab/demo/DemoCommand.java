@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +11,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.lab.fleet.Api;
+import tideline.lab.fleet.LocalFleet;
 
 /** {@code tideline demo}. */
 @Command(
@@ -32,11 +31,12 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         long seed = new SecureRandom().nextLong(1L << 48);
-        Path folder = Files.createTempDirectory("tideline-demo");
-        System.out.printf("Starting six replicas, each its own process, in %s (seed %d).%n", folder, seed);
         try (CrewSite site = new CrewSite();
-                Railway railway = new Railway(folder, site.origin())) {
-            railway.start();
+                LocalFleet fleet = new LocalFleet()) {
+            System.out.printf("Starting six replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
+            fleet.closeOnExit();
+            Railway railway = new Railway(fleet, site.origin());
+            fleet.startAll();
             boolean identical = new Journey(railway, new Traffic(railway.replicas(), seed, writesPerSecond)).make();
             if (stay) {
                 openToCrews(railway, site);

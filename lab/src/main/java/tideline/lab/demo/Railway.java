@@ -1,36 +1,33 @@
 package tideline.lab.demo;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.fleet.Shape;
 import tideline.sync.model.Role;
 
 /** The demo's fleet: two linked depots, and four trains that each reach one of them over a slow radio. The last two are neighbours. */
-final class Railway implements AutoCloseable {
+final class Railway {
     static final int RETENTION_SECONDS = 20;
 
     /** Slow enough to watch a train catch up. */
     private static final Shape RADIO = new Shape(2, 40);
 
-    private final Path folder;
+    private final LocalFleet fleet;
     private final String webOrigin;
     private final Map<String, ReplicaProcess> replicas = new LinkedHashMap<>();
     private final Map<String, LinkProxy> radios = new LinkedHashMap<>();
 
     /** @param webOrigin the site whose pages may call the replicas */
-    Railway(Path folder, String webOrigin) throws IOException {
-        this.folder = folder;
+    Railway(LocalFleet fleet, String webOrigin) throws IOException {
+        this.fleet = fleet;
         this.webOrigin = webOrigin;
         ReplicaSpec first = spec("depot-1", Role.DEPOT);
         ReplicaSpec second = spec("depot-2", Role.DEPOT);
@@ -44,15 +41,8 @@ final class Railway implements AutoCloseable {
         introduce(replica("train-4"), replica("train-3"));
     }
 
-    void start() throws IOException, InterruptedException {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-        for (ReplicaProcess replica : replicas.values()) {
-            replica.start();
-        }
-    }
-
     List<ReplicaProcess> replicas() {
-        return new ArrayList<>(replicas.values());
+        return fleet.replicas();
     }
 
     ReplicaProcess replica(String name) {
@@ -63,22 +53,8 @@ final class Railway implements AutoCloseable {
         return Objects.requireNonNull(radios.get(train));
     }
 
-    /** Also runs on Ctrl-C. */
-    @Override
-    public synchronized void close() {
-        replicas.values().forEach(ReplicaProcess::kill);
-        try {
-            for (LinkProxy radio : radios.values()) {
-                radio.close();
-            }
-            FileTrees.delete(folder);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     private void addTrain(String name, ReplicaSpec depot) throws IOException {
-        LinkProxy radio = LinkProxy.to(depot.link());
+        LinkProxy radio = fleet.linkTo(depot);
         radio.shape(RADIO);
         radios.put(name, radio);
         add(spec(name, Role.TRAIN), radio.address());
@@ -89,11 +65,11 @@ final class Railway implements AutoCloseable {
     }
 
     private void add(ReplicaSpec spec, InetSocketAddress peer) {
-        replicas.put(spec.name(), new ReplicaProcess(spec.withPeers(List.of(peer))));
+        replicas.put(spec.name(), fleet.add(spec.withPeers(List.of(peer))));
     }
 
     private ReplicaSpec spec(String name, Role role) {
-        return ReplicaSpec.loopback(name, role, folder.resolve(name))
+        return fleet.spec(name, role)
                 .withFlags("--log-retention", RETENTION_SECONDS + "s", "--allow-origin", webOrigin);
     }
 }

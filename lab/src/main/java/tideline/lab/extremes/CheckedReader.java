@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.Api;
 import tideline.query.index.IndexDefinition;
 
@@ -36,7 +37,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
             if (answer.statusCode() == 200) {
                 listing.addRecord(json);
             } else {
-                WrongAnswer.unless(answer.statusCode() == (restoring ? 503 : 404), "a GET got %s", answer);
+                WrongResult.unless(answer.statusCode() == (restoring ? 503 : 404), "a GET got %s", answer);
             }
         }
         listing.finish(record + 1);
@@ -50,7 +51,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
             int count = addRecords(json, listing);
             String next = text(json, "next");
             boolean isLast = json.currentToken() == JsonToken.VALUE_NULL;
-            WrongAnswer.unless(
+            WrongResult.unless(
                     isLast ? count <= limit : count == limit && next.equals(Load.id(listing.lastRecord())),
                     "%s gave %d records, and next=%s",
                     path,
@@ -113,7 +114,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
     }
 
     void conflicts() throws IOException, InterruptedException {
-        WrongAnswer.unless(
+        WrongResult.unless(
                 replica.get("/v1/conflicts").json().required("records").isEmpty(), "there are conflicts");
     }
 
@@ -126,7 +127,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
         try (var lines = new BufferedReader(new InputStreamReader(events, StandardCharsets.ISO_8859_1))) {
             for (long edit = 0; edit < wanted; ) {
                 String line = lines.readLine();
-                WrongAnswer.unless(line != null && !line.equals("event: reset"), "a feed ended with %s", line);
+                WrongResult.unless(line != null && !line.equals("event: reset"), "a feed ended with %s", line);
                 if (line != null && line.startsWith("data: {\"op\"")) {
                     checkChange(load, edit, line.substring("data: ".length()));
                     edit += stride;
@@ -153,10 +154,10 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
             json.nextToken();
             List<String> found = List.of(text(json, "op"), text(json, "collection"), text(json, "id"));
             List<String> wanted = List.of(load.op(round), load.collection(record), Load.id(record));
-            WrongAnswer.unless(found.equals(wanted), "a feed gave %s in place of %s", found, wanted);
+            WrongResult.unless(found.equals(wanted), "a feed gave %s in place of %s", found, wanted);
             if (!load.op(round).equals("delete")) {
                 enter(json, "body");
-                WrongAnswer.unless(ReadWindow.readRound(json) == round, "a feed gave the wrong round for %s", found);
+                WrongResult.unless(ReadWindow.readRound(json) == round, "a feed gave the wrong round for %s", found);
                 ReadWindow.readFields(load, record, round, round, json);
             }
         }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.base.disk.FileTrees;
+import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.ReplicaSpec;
 
 /** {@code tideline rig extremes}. */
@@ -77,7 +78,7 @@ public final class ExtremesCommand implements Callable<Integer> {
             String summary = trial.run();
             System.out.printf("seed %d: %s, in %.0f s%n", seed, summary, (System.nanoTime() - startNanos) / 1e9);
             return true;
-        } catch (IOException | ExecutionException | WrongAnswer failure) {
+        } catch (IOException | ExecutionException | WrongResult failure) {
             System.out.printf("seed %d FAILED: %s%n", seed, failure.getMessage());
             trial.deaths().forEach(System.out::println);
             failure.printStackTrace();

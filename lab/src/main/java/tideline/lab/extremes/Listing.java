@@ -2,6 +2,7 @@ package tideline.lab.extremes;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.Api;
 
 /** Checks the part of one answer that lists some of a load's records in order. Begin it before asking. */
@@ -26,13 +27,13 @@ final class Listing {
         window.present(record, json);
         text(json, "tag");
         enter(json, "conflicts");
-        WrongAnswer.unless(json.nextFieldName() == null, "one writer's records have conflicts");
+        WrongResult.unless(json.nextFieldName() == null, "one writer's records have conflicts");
         String member = json.nextFieldName();
         if ("written_at_millis".equals(member)) {
-            WrongAnswer.unless(json.nextLongValue(0) > 0, "a record has no time of writing");
+            WrongResult.unless(json.nextLongValue(0) > 0, "a record has no time of writing");
             member = json.nextFieldName();
         }
-        WrongAnswer.unless(member == null, "a record has a member too many");
+        WrongResult.unless(member == null, "a record has a member too many");
     }
 
     /** For an answer that shows only that a record exists. */
@@ -65,12 +66,12 @@ final class Listing {
 
     /** Steps to the start of the next member's value. */
     static void enter(JsonParser json, String member) throws IOException {
-        WrongAnswer.unless(member.equals(json.nextFieldName()), "expected %s, not %s", member, json.currentName());
+        WrongResult.unless(member.equals(json.nextFieldName()), "expected %s, not %s", member, json.currentName());
         json.nextToken();
     }
 
     private int skipTo(int record) {
-        WrongAnswer.unless(record >= next, "record %d is out of order", record);
+        WrongResult.unless(record >= next, "record %d is out of order", record);
         window.absent(next, record);
         next = record + 1;
         return record;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.Api;
 
 /** Sends a load to one replica, and knows how much of it each replica must have and may have. Thread-safe. */
@@ -69,7 +70,7 @@ final class LoadWriter {
         for (int minutes = 0; status == 503 && minutes < 10; minutes++) {
             status = replica.get("/v1/clocks?timeout=60s&wait_for=" + lastTag).status();
         }
-        WrongAnswer.unless(status == 200, "%s never reached %s", load.name(), replica.url());
+        WrongResult.unless(status == 200, "%s never reached %s", load.name(), replica.url());
         noteShownAt(replica, load.edits());
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.BitSet;
+import tideline.lab.bench.WrongResult;
 import tideline.lab.extremes.Load.Ending;
 import tideline.lab.extremes.Load.Rewrite;
 
@@ -58,7 +59,7 @@ final class ReadWindow {
             boolean deletes = load.ending() == Ending.DELETE;
             first = deletes ? Math.max(first, load.editNumber(lastAbsent, load.rounds()) + 1) : Long.MAX_VALUE;
         }
-        WrongAnswer.unless(
+        WrongResult.unless(
                 first <= last,
                 "no instant fits %s: after at least %d edits, at most %d, and without records %d to %d",
                 load.name(),
@@ -70,7 +71,7 @@ final class ReadWindow {
     }
 
     static int readRound(JsonParser body) throws IOException {
-        WrongAnswer.unless(ROUND.equals(body.nextFieldName()), "a body does not start with its round");
+        WrongResult.unless(ROUND.equals(body.nextFieldName()), "a body does not start with its round");
         return body.nextIntValue(-1);
     }
 
@@ -94,10 +95,10 @@ final class ReadWindow {
                             body.getTextCharacters(),
                             body.getTextOffset(),
                             body.getTextLength());
-            WrongAnswer.unless(right, "%s of record %d of %s is wrong", name, record, load.name());
+            WrongResult.unless(right, "%s of record %d of %s is wrong", name, record, load.name());
             seen.set(number - lowest);
         }
-        WrongAnswer.unless(
+        WrongResult.unless(
                 seen.cardinality() == wanted,
                 "record %d of %s has %d of its %d fields",
                 record,

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
@@ -75,10 +76,10 @@ final class Trial implements AutoCloseable {
         link.cut();
         train.start();
         run(Phase.SNAPSHOT, List.of(depot, train));
-        WrongAnswer.unless(train.api().status().at("/received/snapshots").asInt() > 0, "there was no snapshot");
+        WrongResult.unless(train.api().status().at("/received/snapshots").asInt() > 0, "there was no snapshot");
 
         together(List.of(() -> checkAll(depot), () -> checkAll(train)));
-        WrongAnswer.unless(digest(depot).equals(digest(train)), "the digests differ");
+        WrongResult.unless(digest(depot).equals(digest(train)), "the digests differ");
         return "%d answers checked, %d MB resident at most".formatted(answers, peakResidentBytes >> 20);
     }
 
@@ -152,7 +153,7 @@ final class Trial implements AutoCloseable {
         for (int polls = 0;
                 depot.api().get("/v1/clocks").json().required("oldest").isEmpty();
                 polls++) {
-            WrongAnswer.unless(polls < 6_000, "the depot never cut its log");
+            WrongResult.unless(polls < 6_000, "the depot never cut its log");
             // Only a sealed segment is cut, and only a write seals one.
             depot.api().send("DELETE", "/v1/records/none/none", new byte[0]).json();
             Thread.sleep(50);
@@ -178,7 +179,7 @@ final class Trial implements AutoCloseable {
     private synchronized void noteMemory(ReplicaProcess replica) throws IOException {
         long bytes = replica.usage().peakResidentBytes();
         peakResidentBytes = Math.max(peakResidentBytes, bytes);
-        WrongAnswer.unless(
+        WrongResult.unless(
                 bytes <= ((long) size.heapMegabytes() << 20) + NATIVE_ALLOWANCE_BYTES,
                 "the %s had %d MB resident",
                 replica.spec().name(),

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import tideline.record.Key;
 
 /**
  * A replica's HTTP API as any outsider sees it. Unlike the Java client it never retries a write or interprets a
@@ -43,6 +44,10 @@ public final class Api {
 
     public Api(InetSocketAddress address) {
         this.url = "http://" + ReplicaSpec.text(address);
+    }
+
+    public static String pathOf(Key key) {
+        return "/v1/records/" + key.collection() + "/" + key.id();
     }
 
     public String url() {

@@ -63,10 +63,6 @@ public record ReplicaSpec(
                 .toArray(String[]::new));
     }
 
-    public ReplicaSpec listeningAt(InetSocketAddress address) {
-        return new ReplicaSpec(name, role, data, http, address, flags, javaOptions, launcher);
-    }
-
     public ReplicaSpec withFlags(String... more) {
         return new ReplicaSpec(name, role, data, http, link, join(flags, List.of(more)), javaOptions, launcher);
     }

@@ -1,12 +1,9 @@
 package tideline.lab.fleet;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import tideline.base.disk.FileTrees;
 import tideline.client.Endpoint;
 import tideline.client.Tideline;
 import tideline.sync.model.Role;
@@ -17,9 +14,8 @@ public final class SmallFleet implements AutoCloseable {
 
     public record Train(ReplicaProcess process, Tideline client, LinkProxy link) {}
 
-    private final Path folder = Files.createTempDirectory("tideline-");
-    private final ReplicaProcess depot =
-            new ReplicaProcess(ReplicaSpec.loopback("depot-1", Role.DEPOT, folder.resolve("depot-1")));
+    private final LocalFleet processes = new LocalFleet();
+    private final ReplicaProcess depot = processes.add(processes.spec("depot-1", Role.DEPOT));
     private final Tideline depotClient =
             Tideline.connect(Endpoint.at(depot.api().url()));
     private final List<Train> trains = new ArrayList<>();
@@ -55,19 +51,15 @@ public final class SmallFleet implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (Train train : trains) {
-            train.client().close();
-            train.process().close();
-            train.link().close();
-        }
+        trains.forEach(train -> train.client().close());
         depotClient.close();
-        depot.close();
-        FileTrees.delete(folder);
+        processes.close();
     }
 
     private void addTrain(String name, String... flags) throws IOException, InterruptedException {
-        LinkProxy link = LinkProxy.to(depot.spec().link());
-        var process = new ReplicaProcess(ReplicaSpec.loopback(name, Role.TRAIN, folder.resolve(name))
+        LinkProxy link = processes.linkTo(depot.spec());
+        var process = processes.add(processes
+                .spec(name, Role.TRAIN)
                 .withPeers(List.of(link.address()))
                 .withFlags(flags));
         var train =

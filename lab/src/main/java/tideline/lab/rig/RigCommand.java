@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -26,6 +27,7 @@ import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.flood.FloodCommand;
 import tideline.lab.rig.history.Entry.Run;
 import tideline.lab.rig.history.History;
+import tideline.lab.rig.host.FolderPreparer;
 import tideline.lab.rig.host.Placement;
 import tideline.lab.rig.host.Releases;
 import tideline.lab.rig.host.RigHost;
@@ -98,6 +100,14 @@ public final class RigCommand implements Callable<Integer> {
     @Nullable
     Path tls;
 
+    @Option(names = "--history", description = "The URL, http or file, of what 'bench history' recorded.")
+    @Nullable
+    URI history;
+
+    @Option(names = "--log-dir", description = "With --history, puts the replicas' logs of writes on a second disk.")
+    @Nullable
+    Path logDir;
+
     @ArgGroup(exclusive = false, heading = "On several machines:%n")
     @Nullable
     Shared shared;
@@ -129,12 +139,20 @@ public final class RigCommand implements Callable<Integer> {
         return new Releases(Objects.requireNonNullElse(previous, launcher), launcher);
     }
 
+    private @Nullable FolderPreparer preparer(Scenario scenario) throws IOException, InterruptedException {
+        if (scenario.startsFromHistory() != (history != null)) {
+            throw new IllegalArgumentException("give --history for a scenario with gaps, and for no other");
+        }
+        return history == null ? null : new FolderPreparer(history, logDir);
+    }
+
     private int runAlone(Scenario scenario, LongFunction<Run> run, Path folder)
             throws IOException, InterruptedException, GeneralSecurityException {
         int firstPort = Ports.freeBlock(2 * scenario.layout().replicas().size());
         try (RigHost host = new RigHost(
                 scenario,
                 new Placement(List.of("127.0.0.1"), 0, firstPort, false, folder, releases(scenario), authority()),
+                preparer(scenario),
                 out,
                 console)) {
             host.runAlone(run);
@@ -158,7 +176,7 @@ public final class RigCommand implements Callable<Integer> {
                 folder,
                 releases(scenario),
                 authority());
-        try (RigHost host = new RigHost(scenario, placement, out, console)) {
+        try (RigHost host = new RigHost(scenario, placement, preparer(scenario), out, console)) {
             host.runWithOthers(run.apply(shared.startEpochSeconds * 1000));
         }
         console.println("The record is in " + out + ", and the replicas' data and logs are in " + folder);

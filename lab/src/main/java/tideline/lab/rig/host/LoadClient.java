@@ -47,8 +47,9 @@ final class LoadClient {
         this.workload = workload;
         this.writers = stage.scenario().layout().replicas().size();
         this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
-        this.edits = workload.writer(index)::next;
-        this.writesPerMilli = load.writesPerSecond() / 1e3 * Workload.shareOf(index, writers);
+        // A history's writers have used the first numbers, and the same number would make the same edits again.
+        this.edits = workload.writer(stage.scenario().startsFromHistory() ? Workload.WRITERS + index : index)::next;
+        this.writesPerMilli = load.writesPerSecond() / 1e3 * stage.scenario().shareOfRate(member.name());
         this.isBeacon = stage.markers().isBeacon(member.name());
         this.lastProbe = probeAt(stage.now());
     }
@@ -57,7 +58,8 @@ final class LoadClient {
         long everyMillis = isBeacon ? Math.min(BEACON_EVERY_MILLIS, load.batchEveryMillis()) : load.batchEveryMillis();
         long last = Math.max(0, stage.now());
         long next = last + ThreadLocalRandom.current().nextLong(everyMillis);
-        double owed = 0;
+        // A train first makes the writes of the time that it has been away.
+        double owed = stage.scenario().gapMinutes().getOrDefault(member.name(), 0) * 60_000 * writesPerMilli;
         while (next < load.durationMillis()) {
             stage.sleepUntil(next);
             long now = stage.now();

@@ -63,6 +63,9 @@ public record Placement(
                     .toList()) {
                 wires.add(new Wire(name, peer, LinkProxy.to(Objects.requireNonNull(addresses.get(peer)))));
             }
+            if (scenario.gapMinutes().containsKey(name)) {
+                wires.forEach(wire -> wire.proxy().cut()); // Or it would catch up before the timeline begins.
+            }
             int port = Objects.requireNonNull(addresses.get(name)).getPort();
             members.add(new Member(new ReplicaProcess(spec(name, port, wires, scenario)), wires, releases));
         }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import tideline.lab.rig.check.ConvergenceCheck;
 import tideline.lab.rig.history.Entry;
 import tideline.lab.rig.history.Entry.Did;
@@ -29,13 +30,22 @@ public final class RigHost implements AutoCloseable {
 
     private final Scenario scenario;
     private final Placement placement;
+    private final @Nullable FolderPreparer preparer;
     private final PrintWriter progress;
     private final List<Member> members;
     private final RecordFile record;
 
-    public RigHost(Scenario scenario, Placement placement, Path records, PrintWriter progress) throws IOException {
+    /** @param preparer null unless the scenario starts from a history */
+    public RigHost(
+            Scenario scenario,
+            Placement placement,
+            @Nullable FolderPreparer preparer,
+            Path records,
+            PrintWriter progress)
+            throws IOException {
         this.scenario = scenario;
         this.placement = placement;
+        this.preparer = preparer;
         this.progress = progress;
         this.members = placement.members(scenario);
         this.record = new RecordFile(records, placement.name());
@@ -43,6 +53,7 @@ public final class RigHost implements AutoCloseable {
 
     /** Runs the whole fleet here, starting the load as soon as the fleet has formed. */
     public void runAlone(LongFunction<Run> runStartingAt) throws IOException, InterruptedException {
+        prepareFolders(0);
         startAll(member -> member.suffer(Action.START));
         awaitAllCurrent();
         Stage stage = join(runStartingAt.apply(System.currentTimeMillis()));
@@ -53,6 +64,7 @@ public final class RigHost implements AutoCloseable {
     /** Takes part in a run with a fixed start. After a power cut, the same call picks the run up where it is by then. */
     public void runWithOthers(Run run) throws IOException, InterruptedException {
         Stage stage = join(run);
+        prepareFolders(run.startEpochMillis());
         long joinedAt = record.earlier().isEmpty() ? 0 : stage.now();
         record.earlier().stream()
                 .mapToLong(Entry::at)
@@ -88,6 +100,12 @@ public final class RigHost implements AutoCloseable {
         return stage;
     }
 
+    private void prepareFolders(long startEpochMillis) throws IOException, InterruptedException {
+        if (preparer != null && record.earlier().isEmpty()) {
+            preparer.prepare(members, scenario, startEpochMillis);
+        }
+    }
+
     private interface Start {
         void of(Member member) throws IOException, InterruptedException;
     }
@@ -114,14 +132,18 @@ public final class RigHost implements AutoCloseable {
     private void awaitAllCurrent() throws IOException, InterruptedException {
         long deadline = System.currentTimeMillis() + FLEET_FORMING_MILLIS;
         for (Member member : members) {
-            while (!member.api().get("/v1/status").state().equals("current") && System.currentTimeMillis() < deadline) {
+            while (!scenario.gapMinutes().containsKey(member.name())
+                    && !member.api().get("/v1/status").state().equals("current")
+                    && System.currentTimeMillis() < deadline) {
                 Thread.sleep(100);
             }
         }
     }
 
     private void play(Stage stage, long from) throws IOException, InterruptedException {
-        Workload workload = new Workload(stage.run().seed(), scenario.load().assets());
+        Workload workload = preparer != null
+                ? preparer.workload()
+                : new Workload(stage.run().seed(), scenario.load().assets());
         List<String> everyone = scenario.layout().replicas();
         List<Crew.Task> endings = new ArrayList<>();
         try (Crew crew = new Crew()) {

@@ -84,6 +84,7 @@ final class Figures {
                 scenario.layout().replicas().stream()
                         .mapToLong(this::timesGoneOfflineInStorm)
                         .sum(),
+                depotCpuSecondsPerReturn(),
                 new SharedLinks(history).use(calm, storm),
                 calmCosts(),
                 perHost(calm, load -> load.busyCores() / load.cores()),
@@ -94,6 +95,15 @@ final class Figures {
                 Spread.rounded(received.duplicates() / (double) Math.max(1, received.writes() + received.duplicates())),
                 received.snapshots(),
                 findings);
+    }
+
+    private double depotCpuSecondsPerReturn() {
+        double cores = scenario.layout().replicas().stream()
+                .limit(scenario.layout().depots())
+                .mapToDouble(depot -> rates.cores(depot, storm))
+                .sum();
+        long trains = returns.stream().filter(Return::wasCutOff).count();
+        return trains == 0 ? 0 : Spread.rounded(cores * (storm.to() - storm.from()) / 1e3 / trains);
     }
 
     private Map<String, Long> machines() {

@@ -14,6 +14,7 @@ import tideline.lab.rig.check.Finding;
  * @param machines how many there were of each kind
  * @param returns by the way that trains caught up
  * @param timesGoneOfflineInStorm how often any replica said so, having said otherwise just before
+ * @param depotCpuSecondsPerReturn all that the depots spent in the storm, their other work included
  * @param sharedLinks by the first of the replicas behind each
  * @param calmCosts by role, over the replicas that stayed connected
  * @param duplicateShare of all writes that arrived anywhere, by the replicas' own counters
@@ -34,6 +35,7 @@ public record Summary(
         Spread calmLagSeconds,
         Spread stormLagSeconds,
         long timesGoneOfflineInStorm,
+        double depotCpuSecondsPerReturn,
         Map<String, SharedLinkUse> sharedLinks,
         Map<String, Cost> calmCosts,
         Spread calmBusyShareOfHosts,

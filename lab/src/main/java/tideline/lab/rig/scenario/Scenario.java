@@ -2,17 +2,27 @@ package tideline.lab.rig.scenario;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import tideline.lab.workload.Workload;
+import tideline.sync.model.Role;
 
 /**
  * A fleet, its load and a timeline. Times count from the moment the load begins.
  *
+ * @param gapMinutes how much of a recorded history each of some trains has missed; empty if the fleet starts with no data
  * @param serveFlags further flags for every replica
  * @param steps in order of time
  */
 public record Scenario(
-        Layout layout, Load load, Watch watch, List<String> serveFlags, List<String> javaOptions, List<Step> steps) {
+        Layout layout,
+        Load load,
+        Watch watch,
+        Map<String, Integer> gapMinutes,
+        List<String> serveFlags,
+        List<String> javaOptions,
+        List<Step> steps) {
 
     /**
      * @param assets the workload's N
@@ -47,6 +57,24 @@ public record Scenario(
         if (steps.stream().anyMatch(step -> step.atMillis() > load.durationMillis())) {
             throw new IllegalArgumentException("the timeline must end before the writes do");
         }
+    }
+
+    public boolean startsFromHistory() {
+        return !gapMinutes.isEmpty();
+    }
+
+    /**
+     * How much of the rate a replica's client makes. After a history, a train with a gap is one writer among the real
+     * fleet's, and the trains that never left stand in for all the others.
+     */
+    public double shareOfRate(String replica) {
+        if (!startsFromHistory()) {
+            return Workload.shareOf(layout.indexOf(replica), layout.replicas().size());
+        }
+        if (gapMinutes.containsKey(replica)) {
+            return Workload.shareOf(layout.indexOf(replica), Workload.WRITERS);
+        }
+        return Layout.role(replica) == Role.TRAIN ? 1.0 / (layout.trains() - gapMinutes.size()) : 0;
     }
 
     /** The replicas that the timeline leaves running. */

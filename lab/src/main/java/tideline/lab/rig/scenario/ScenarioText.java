@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,6 +22,7 @@ public final class ScenarioText {
             Map.entry("depots", "1"),
             Map.entry("trains", "0"),
             Map.entry("neighbours", ""),
+            Map.entry("gaps", ""),
             Map.entry("rate", "1000"),
             Map.entry("assets", "100000"),
             Map.entry("duration", "30s"),
@@ -38,6 +40,7 @@ public final class ScenarioText {
     private static final Pattern STEP = Pattern.compile("at (?<at>\\S+) (?<action>[a-z]+) (?<replicas>\\S+)"
             + "(?: and (?<peer>\\S+))?(?: to (?<rate>[\\d.]+)Mbit(?: (?<trip>\\d\\S*))?)?(?: over (?<over>\\S+))?");
     private static final Pattern CHAOS = Pattern.compile("chaos from (\\S+) to (\\S+) every (\\S+)");
+    private static final Pattern GAPS = Pattern.compile("(train\\S+) from (\\S+) to (\\S+)");
     private static final Pattern RANGE = Pattern.compile("([a-z]+-)(\\d+)\\.\\.(\\d+)");
     private static final Pattern DURATION = Pattern.compile("([\\d.]+)(ms|s|m)");
 
@@ -67,7 +70,9 @@ public final class ScenarioText {
 
     private Scenario scenario(long seed) {
         Layout layout = layout();
+        Map<String, Integer> gapMinutes = gapMinutes(layout);
         List<Step> steps = new ArrayList<>();
+        gapMinutes.keySet().forEach(train -> steps.add(Step.of(0, Action.CUT, train)));
         for (String line : timeline) {
             try {
                 steps.addAll(steps(line, layout, seed));
@@ -89,7 +94,7 @@ public final class ScenarioText {
                 period("glance-every"),
                 period("sample-every"),
                 setting("follow-feed").equals("yes"));
-        return new Scenario(layout, load, watch, words("serve"), words("java"), List.copyOf(steps));
+        return new Scenario(layout, load, watch, gapMinutes, words("serve"), words("java"), List.copyOf(steps));
     }
 
     /** The trains are one number, or one for each depot, as in {@code 39+2}. */
@@ -104,6 +109,27 @@ public final class ScenarioText {
         return new Layout(
                 layout.trainsOfDepots(),
                 words("neighbours").stream().map(yard -> replicas(yard, layout)).toList());
+    }
+
+    /** Spread evenly by the trains' numbers, so that they bear no relation to the shuffled order of a spread heal. */
+    private Map<String, Integer> gapMinutes(Layout layout) {
+        if (setting("gaps").isEmpty()) {
+            return Map.of();
+        }
+        Matcher gaps = GAPS.matcher(setting("gaps"));
+        if (!gaps.matches()) {
+            throw new IllegalArgumentException("expected: gaps TRAINS from TIME to TIME");
+        }
+        List<String> trains = replicas(gaps.group(1), layout);
+        trains.sort(Comparator.comparingInt(layout::indexOf));
+        long first = millis(gaps.group(2));
+        long last = millis(gaps.group(3));
+        Map<String, Integer> minutes = new LinkedHashMap<>();
+        for (int i = 0; i < trains.size(); i++) {
+            long gapMillis = first + (last - first) * i / Math.max(1, trains.size() - 1);
+            minutes.put(trains.get(i), (int) (gapMillis / 60_000));
+        }
+        return minutes;
     }
 
     private static List<Step> steps(String line, Layout layout, long seed) {

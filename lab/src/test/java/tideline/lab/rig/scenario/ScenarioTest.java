@@ -9,12 +9,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScenarioTest {
     private static final Path SCENARIOS = Path.of("..", "scenarios");
+
+    @Test
+    void trainsWithGapsStartCutOffAndTheOthersMakeTheLoad() {
+        Scenario scenario = ScenarioText.parse("trains 5\ngaps train-3..5 from 60m to 540m", 1);
+
+        assertEquals(Map.of("train-3", 60, "train-4", 300, "train-5", 540), scenario.gapMinutes());
+        assertEquals(List.of("depot-1", "train-1", "train-2"), scenario.undisturbed());
+        assertEquals(0.5, scenario.shareOfRate("train-1"));
+        assertEquals(0.5 / 2_160, scenario.shareOfRate("train-3"));
+    }
 
     @Test
     void everyScenarioInTheRepositoryParsesAlikeOnEveryHost() throws IOException {

@@ -1,0 +1,57 @@
+package tideline.lab.rig.host;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.lab.bench.HistoryArchive;
+import tideline.lab.bench.HistoryReplay;
+import tideline.lab.bench.PreparedFolder;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.rig.scenario.Scenario;
+import tideline.lab.workload.Workload;
+import tideline.sync.model.Role;
+
+/** Fills a host's folders from a recorded history, so that a run begins with real data and trains hours behind. */
+public final class FolderPreparer {
+    private final HistoryArchive archive;
+    private final @Nullable Path logs;
+
+    /** @param logs a folder on a second disk for the replicas' logs of writes, or null */
+    public FolderPreparer(URI history, @Nullable Path logs) throws IOException, InterruptedException {
+        this.archive = new HistoryArchive(history);
+        this.logs = logs;
+    }
+
+    Workload workload() {
+        return archive.plan().workload();
+    }
+
+    /** @param startEpochMillis when the load begins, or 0 if it does as soon as it can */
+    void prepare(List<Member> members, Scenario scenario, long startEpochMillis)
+            throws IOException, InterruptedException {
+        long historyEndMillis = System.currentTimeMillis();
+        HistoryReplay replay = new HistoryReplay(archive);
+        for (Member member : members) {
+            ReplicaSpec spec = member.process().spec();
+            member.process().wipe();
+            if (logs != null) {
+                PreparedFolder.createWithLogIn(spec.data(), spec.name(), logs.resolve(spec.name()));
+            }
+            if (spec.role() == Role.DEPOT) {
+                replay.depot(spec.data(), spec.name(), historyEndMillis);
+            } else {
+                int gapMinutes = scenario.gapMinutes().getOrDefault(spec.name(), 0);
+                replay.train(spec.data(), spec.name(), 0, archive.plan().partsBefore(gapMinutes));
+            }
+        }
+        // The wait for the start must not eat into the six hours that the log holds.
+        long waitMillis = Math.max(startEpochMillis, System.currentTimeMillis()) - historyEndMillis;
+        Duration retention = HistoryReplay.LOG_RETENTION.plusMillis(waitMillis);
+        for (Member member : members) {
+            member.process().respecify(spec -> spec.withFlags("--log-retention", retention.toSeconds() + "s"));
+        }
+    }
+}
