@@ -1,6 +1,23 @@
 package tideline.lab.bench;
 
 import picocli.CommandLine.Command;
+import tideline.lab.bench.catchup.CatchUpBench;
+import tideline.lab.bench.catchup.FlappingBench;
+import tideline.lab.bench.catchup.GapsBench;
+import tideline.lab.bench.catchup.SnapshotBench;
+import tideline.lab.bench.catchup.WeekendBench;
+import tideline.lab.bench.handshake.RestartsBench;
+import tideline.lab.bench.handshake.StormBench;
+import tideline.lab.bench.handshake.VerdictsBench;
+import tideline.lab.bench.neighbour.TunnelBench;
+import tideline.lab.bench.neighbour.YardBench;
+import tideline.lab.bench.query.QueriesBench;
+import tideline.lab.bench.reclaim.QueueBench;
+import tideline.lab.bench.reclaim.ReclaimBench;
+import tideline.lab.bench.tarantool.TarantoolBench;
+import tideline.lab.bench.writes.LocalWritesBench;
+import tideline.lab.bench.writes.SteadyBench;
+import tideline.lab.prepare.HistoryCommand;
 
 /** {@code bin/tideline bench}. */
 @Command(

@@ -35,9 +35,9 @@ public final class DemoCommand implements Callable<Integer> {
                 LocalFleet fleet = new LocalFleet()) {
             System.out.printf("Starting six replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
             fleet.closeOnExit();
-            Railway railway = new Railway(fleet, site.origin());
+            DemoFleet railway = new DemoFleet(fleet, site.origin());
             fleet.startAll();
-            boolean identical = new Journey(railway, new Traffic(railway.replicas(), seed, writesPerSecond)).make();
+            boolean identical = new DemoScript(railway, new Traffic(railway.replicas(), seed, writesPerSecond)).make();
             if (stay) {
                 openToCrews(railway, site);
                 suggest(railway, site);
@@ -47,7 +47,7 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private static void openToCrews(Railway railway, CrewSite site) throws IOException, InterruptedException {
+    private static void openToCrews(DemoFleet railway, CrewSite site) throws IOException, InterruptedException {
         Api depot = railway.replica("depot-1").api();
         depot.send("PUT", "/v1/indexes/line-defects/open-by-line", INDEX.getBytes(UTF_8))
                 .json();
@@ -60,7 +60,7 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private static void suggest(Railway railway, CrewSite site) {
+    private static void suggest(DemoFleet railway, CrewSite site) {
         System.out.printf(
                 """
 

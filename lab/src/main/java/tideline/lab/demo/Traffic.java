@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import tideline.lab.bench.Paced;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.workload.Ndjson;
 import tideline.lab.workload.Workload;
 import tideline.lab.workload.Writer;
@@ -17,7 +17,7 @@ final class Traffic {
     private static final int ASSETS = 100_000;
     private static final int BATCHES_PER_SECOND = 10;
 
-    private final List<Paced> clients = new ArrayList<>();
+    private final List<FixedRateCalls> clients = new ArrayList<>();
     private final LongAdder saved = new LongAdder();
     private final List<ReplicaProcess> replicas;
     private final Workload workload;
@@ -32,19 +32,19 @@ final class Traffic {
     void start() {
         for (ReplicaProcess replica : replicas) {
             Writer writer = workload.writer(clients.size());
-            clients.add(new Paced(BATCHES_PER_SECOND, () -> nextBatch(writer, replica.api())));
+            clients.add(new FixedRateCalls(BATCHES_PER_SECOND, () -> nextBatch(writer, replica.api())));
         }
     }
 
     /** Returns how many writes were saved, or throws if any was not. */
     long stop() throws IOException {
-        for (Paced client : clients) {
+        for (FixedRateCalls client : clients) {
             client.close();
         }
         return saved.sum();
     }
 
-    private Paced.Call nextBatch(Writer writer, Api api) {
+    private FixedRateCalls.Call nextBatch(Writer writer, Api api) {
         byte[] batch = Ndjson.batch(Stream.generate(() -> writer.next(System.currentTimeMillis()))
                 .limit(batchWrites)
                 .toList());

@@ -1,7 +1,7 @@
 package tideline.lab.extremes;
 
-import static tideline.lab.extremes.Listing.enter;
-import static tideline.lab.extremes.Listing.text;
+import static tideline.lab.extremes.ListingCheck.enter;
+import static tideline.lab.extremes.ListingCheck.text;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.Api;
+import tideline.lab.measure.WrongResult;
 import tideline.query.index.IndexDefinition;
 
 /** One client of one replica. Each method makes a call, and holds all of the answer against what was written. */
@@ -28,7 +28,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
             .build();
 
     void get(LoadWriter writer, int record) throws IOException, InterruptedException {
-        var listing = new Listing(writer, replica, record);
+        var listing = new ListingCheck(writer, replica, record);
         HttpResponse<InputStream> answer =
                 replica.open("/v1/records/" + writer.load().collection(record) + "/" + Load.id(record));
         boolean restoring = answer.headers().allValues("Tideline-State").contains("restoring");
@@ -45,7 +45,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
 
     void scan(LoadWriter writer, int first, int limit) throws IOException, InterruptedException {
         Load load = writer.load();
-        var listing = new Listing(writer, replica, first);
+        var listing = new ListingCheck(writer, replica, first);
         String path = "/v1/records/" + load.collection(first) + "?limit=" + limit + "&after=" + Load.id(first - 1);
         try (JsonParser json = open(first == 0 ? path.replaceFirst("&.*", "") : path)) {
             int count = addRecords(json, listing);
@@ -64,7 +64,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
     /** Asks for every record by a condition that the load's index serves, if it is ready. */
     void query(LoadWriter writer) throws IOException, InterruptedException {
         Load load = writer.load();
-        var listing = new Listing(writer, replica, 0);
+        var listing = new ListingCheck(writer, replica, 0);
         String query = "{\"collection\":\"%s\",\"selector\":{\"%s\":{\"$gte\":0}},\"limit\":1000}"
                 .formatted(load.collection(0), ReadWindow.ROUND);
         InputStream answer = replica.post("/v1/query", query.getBytes(StandardCharsets.UTF_8));
@@ -77,12 +77,12 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
     }
 
     void export() throws IOException, InterruptedException {
-        Map<String, Listing> listings = listAll();
+        Map<String, ListingCheck> listings = listAll();
         try (JsonParser json = open("/v1/export")) {
             while (json.nextToken() != null) {
                 String collection = text(json, "collection");
                 if (collection.equals(IndexDefinition.COLLECTION)) {
-                    Listing.skipRest(json);
+                    ListingCheck.skipRest(json);
                 } else {
                     listingOf(collection, listings).addRecord(json);
                 }
@@ -93,7 +93,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
     }
 
     void collections() throws IOException, InterruptedException {
-        Map<String, Listing> listings = listAll();
+        Map<String, ListingCheck> listings = listAll();
         try (JsonParser json = open("/v1/collections")) {
             json.nextToken();
             enter(json, "collections");
@@ -107,7 +107,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
         }
         // A shared collection that is listed says too little to check, and has been taken out.
         for (LoadWriter writer : writers) {
-            if (listings.get(writer.load().name()) instanceof Listing listing) {
+            if (listings.get(writer.load().name()) instanceof ListingCheck listing) {
                 listing.finish(writer.load().records());
             }
         }
@@ -137,7 +137,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
     }
 
     /** Reads a page up to the end of its records, and returns how many there were. */
-    private static int addRecords(JsonParser page, Listing listing) throws IOException {
+    private static int addRecords(JsonParser page, ListingCheck listing) throws IOException {
         page.nextToken();
         enter(page, "records");
         int count = 0;
@@ -163,13 +163,13 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
         }
     }
 
-    private Map<String, Listing> listAll() {
-        Map<String, Listing> listings = new HashMap<>();
-        writers.forEach(writer -> listings.put(writer.load().name(), new Listing(writer, replica, 0)));
+    private Map<String, ListingCheck> listAll() {
+        Map<String, ListingCheck> listings = new HashMap<>();
+        writers.forEach(writer -> listings.put(writer.load().name(), new ListingCheck(writer, replica, 0)));
         return listings;
     }
 
-    private static Listing listingOf(String collection, Map<String, Listing> listings) {
+    private static ListingCheck listingOf(String collection, Map<String, ListingCheck> listings) {
         int dash = collection.indexOf('-');
         return Objects.requireNonNull(listings.get(dash < 0 ? collection : collection.substring(0, dash)), collection);
     }

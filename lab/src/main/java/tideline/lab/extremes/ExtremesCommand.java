@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.base.disk.FileTrees;
-import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.measure.WrongResult;
 
 /** {@code tideline rig extremes}. */
 @Command(

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.Api;
+import tideline.lab.measure.WrongResult;
 
 /** Sends a load to one replica, and knows how much of it each replica must have and may have. Thread-safe. */
 final class LoadWriter {

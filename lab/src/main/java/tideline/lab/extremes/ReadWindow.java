@@ -4,9 +4,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.BitSet;
-import tideline.lab.bench.WrongResult;
 import tideline.lab.extremes.Load.Ending;
 import tideline.lab.extremes.Load.Rewrite;
+import tideline.lab.measure.WrongResult;
 
 /**
  * The instants at which one answer could have been read, each named by how many of a load's edits the replica had by

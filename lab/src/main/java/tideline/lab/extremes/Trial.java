@@ -14,10 +14,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import tideline.lab.bench.WrongResult;
 import tideline.lab.fleet.LinkProxy;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.measure.WrongResult;
 import tideline.sync.model.Role;
 
 /** One seed: a depot and a train go through an outage, a catch-up, a crash and a snapshot, under loads and a crowd. */
@@ -120,10 +120,11 @@ final class Trial implements AutoCloseable {
             writers.add(new LoadWriter(load, home.api()));
             writing.add(writers.getLast()::writeAll);
         }
-        var crowd = new Crowd(List.of(depot.api(), train.api()), List.copyOf(writers), phase != Phase.SNAPSHOT);
+        var readers =
+                new RandomReaders(List.of(depot.api(), train.api()), List.copyOf(writers), phase != Phase.SNAPSHOT);
         List<Callable<Integer>> tasks = new ArrayList<>();
         for (int i = 0; i < size.clients(); i++) {
-            tasks.add(crowd.client(random.split()));
+            tasks.add(readers.client(random.split()));
         }
         tasks.add(() -> {
             if (phase == Phase.OUTAGE) {
@@ -133,7 +134,7 @@ final class Trial implements AutoCloseable {
                 together(writing);
                 awaitAllShown();
             }
-            crowd.stop();
+            readers.stop();
             return 0;
         });
         answers += awaitAll(tasks);

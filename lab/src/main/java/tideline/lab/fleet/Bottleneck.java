@@ -7,7 +7,7 @@ public final class Bottleneck {
 
     /** In each direction, or 0 for no cap. */
     public void setRate(double megabitsPerSecond) {
-        outward.shape(new Shape(megabitsPerSecond, 0));
-        inward.shape(new Shape(megabitsPerSecond, 0));
+        outward.shape(new LinkShape(megabitsPerSecond, 0));
+        inward.shape(new LinkShape(megabitsPerSecond, 0));
     }
 }

@@ -64,7 +64,7 @@ public final class LinkProxy implements AutoCloseable {
         relays.forEach(Relay::reset);
     }
 
-    public void shape(Shape shape) {
+    public void shape(LinkShape shape) {
         out.shape(shape);
         back.shape(shape);
     }

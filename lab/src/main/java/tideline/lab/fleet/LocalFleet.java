@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import tideline.base.disk.FileTrees;
-import tideline.lab.bench.Parallel;
+import tideline.lab.measure.Parallel;
 import tideline.sync.model.Role;
 
 /** Replicas on this machine, the links between them, and a scratch folder. Closing it leaves nothing behind. */

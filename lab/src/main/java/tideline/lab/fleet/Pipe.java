@@ -30,7 +30,7 @@ final class Pipe {
 
     /** Reads until the sender closes or fails, stalling it while the window is full. */
     void fill(Socket sender) throws InterruptedException {
-        byte[] buffer = new byte[Shape.UNLIMITED.chunkBytes()];
+        byte[] buffer = new byte[LinkShape.UNLIMITED.chunkBytes()];
         try {
             InputStream in = sender.getInputStream();
             for (int count; (count = in.read(buffer, 0, lane.shape().chunkBytes())) >= 0; ) {

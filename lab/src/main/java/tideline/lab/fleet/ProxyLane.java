@@ -16,11 +16,11 @@ final class ProxyLane {
     private volatile double lossShare;
     private boolean cut;
 
-    Shape shape() {
+    LinkShape shape() {
         return own.shape();
     }
 
-    void shape(Shape shape) {
+    void shape(LinkShape shape) {
         own.shape(shape);
     }
 
@@ -61,7 +61,7 @@ final class ProxyLane {
     private long stallNanos(int bytes) {
         long stall = 0;
         long timeout = RETRANSMIT_NANOS + 2 * shape().oneWayNanos();
-        double odds = 1 - Math.pow(1 - lossShare, Math.ceilDiv(bytes, Shape.PACKET_BYTES));
+        double odds = 1 - Math.pow(1 - lossShare, Math.ceilDiv(bytes, LinkShape.PACKET_BYTES));
         for (; ThreadLocalRandom.current().nextDouble() < odds; odds = lossShare, timeout *= 2) {
             stall += timeout;
         }

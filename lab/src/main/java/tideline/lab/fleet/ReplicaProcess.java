@@ -119,8 +119,8 @@ public final class ReplicaProcess implements AutoCloseable {
         return running().toHandle();
     }
 
-    public Usage usage() throws IOException {
-        return Usage.of(handle());
+    public ProcessUsage usage() throws IOException {
+        return ProcessUsage.of(handle());
     }
 
     @Override

@@ -7,14 +7,14 @@ final class Transmitter {
     /** A sender that wakes late may make up this much, or timer slack would lower every cap. */
     private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private volatile Shape shape = Shape.UNLIMITED;
+    private volatile LinkShape shape = LinkShape.UNLIMITED;
     private long freeAtNanos = System.nanoTime();
 
-    Shape shape() {
+    LinkShape shape() {
         return shape;
     }
 
-    void shape(Shape shape) {
+    void shape(LinkShape shape) {
         this.shape = shape;
     }
 

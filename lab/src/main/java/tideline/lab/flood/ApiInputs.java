@@ -118,7 +118,7 @@ final class ApiInputs {
             case "boolean" -> NODES.booleanNode(true);
             case "array" -> NODES.arrayNode().add(sample(schema.path("items")));
             case "object" -> sampleObject(schema);
-            default -> NODES.textNode(schema.path("pattern").asText().contains(":") ? futureTag : Stock.NAME);
+            default -> NODES.textNode(schema.path("pattern").asText().contains(":") ? futureTag : CostlyRecords.NAME);
         };
     }
 
@@ -128,7 +128,7 @@ final class ApiInputs {
                 .forEach(name -> object.set(
                         name.asText(), sample(schema.path("properties").path(name.asText()))));
         if (!schema.has("properties")) {
-            object.set(Stock.NAME, sample(schema.path("additionalProperties")));
+            object.set(CostlyRecords.NAME, sample(schema.path("additionalProperties")));
         }
         return object;
     }

@@ -97,7 +97,7 @@ public final class FloodCommand implements Callable<Integer> {
         List<Input> inputs = ApiInputs.of(replica.api().get("/openapi.json").json(), tag + "000000000");
         int floods = 0;
         for (int round = 0; round < rounds; round++) {
-            Stock.lay(replica.api(), fieldBytes);
+            CostlyRecords.lay(replica.api(), fieldBytes);
             for (Input input : inputs) {
                 SplittableRandom its = random.split();
                 if (input.toString().contains(only)) {
@@ -112,7 +112,8 @@ public final class FloodCommand implements Callable<Integer> {
     private void flood(ReplicaProcess replica, Input input, RandomGenerator random)
             throws IOException, InterruptedException {
         int volumeBytes = volumeMegabytes << 20;
-        Growth growth = Growth.draw(input, Math.min(SIZES.get(random.nextInt(SIZES.size())), volumeBytes), random);
+        InputMultiplier growth =
+                InputMultiplier.draw(input, Math.min(SIZES.get(random.nextInt(SIZES.size())), volumeBytes), random);
         Manner manner = Manner.values()[random.nextInt(Manner.values().length)];
         byte[] request = RawRequest.of(input, adapt(growth.applyTo(input), input, manner), random.nextInt(8) == 0);
         int most = Math.clamp(volumeBytes / request.length, 1, maxClients);
@@ -120,15 +121,15 @@ public final class FloodCommand implements Callable<Integer> {
         System.out.printf("%s: %s, %d bytes, %d %s clients: ", input, growth, request.length, clients, manner);
 
         double fullness = Math.max((double) clients / maxClients, (double) clients * request.length / volumeBytes);
-        var bystander = new Bystander(replica.spec().http(), Duration.ofSeconds(patienceSeconds));
+        var honestClient = new HonestClient(replica.spec().http(), Duration.ofSeconds(patienceSeconds));
         var flood = new Flood(replica.spec().http(), request, clients, manner);
         Duration put;
         try (flood) {
-            put = bystander.putFor(Duration.ofMillis((long) (holdMillis * Math.max(0.1, fullness))));
+            put = honestClient.putFor(Duration.ofMillis((long) (holdMillis * Math.max(0.1, fullness))));
         }
         System.out.printf(
                 "%s, PUT %d ms, then a scan %d ms%n",
-                flood.statuses(), put.toMillis(), bystander.scan().toMillis());
+                flood.statuses(), put.toMillis(), honestClient.scan().toMillis());
         longestPut = put.compareTo(longestPut) > 0 ? put : longestPut;
         if (flood.statuses().containsKey("500") || flood.statuses().containsKey(Flood.NO_RETRY_AFTER)) {
             throw new IOException("the flood's own answers were " + flood.statuses());
@@ -142,7 +143,7 @@ public final class FloodCommand implements Callable<Integer> {
         // Only a write that its condition will stop may aim at the stock, or there would soon be none.
         if (!input.method().equals("GET")
                 && !input.place().toString().startsWith("/header/If-")
-                && request.at("/path/id").asText().equals(Stock.NAME)) {
+                && request.at("/path/id").asText().equals(CostlyRecords.NAME)) {
             request.withObject("path").put("id", "scratch");
         }
         return request;

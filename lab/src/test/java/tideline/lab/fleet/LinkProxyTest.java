@@ -37,7 +37,7 @@ class LinkProxyTest {
 
     @Test
     void aShapedLinkDeliversEveryByteNoSoonerThanItsRateAndDelayAllow() throws Exception {
-        link.shape(new Shape(40, 200));
+        link.shape(new LinkShape(40, 200));
         byte[] sent = new byte[2_000_000];
         new Random().nextBytes(sent);
         FutureTask<byte[]> received =

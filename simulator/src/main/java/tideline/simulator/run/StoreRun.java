@@ -74,7 +74,7 @@ final class StoreRun {
 
     private void run(Path folder) {
         fleet.keepStoresIn(folder, focus);
-        fleet.tell(() -> "the emphasis is " + focus);
+        fleet.tell(() -> "the focus is " + focus);
         tuneFleet();
         List<Machine> depots = addDepots();
         List<Machine> trains = addTrains(depots.stream().map(Machine::toString).toList());

@@ -11,10 +11,10 @@ public final class Checker {
 
     /** A finding for each claim, in order of promise. */
     public static List<Finding> check(History history) {
-        Faults faults = new Faults(history);
-        Durability durability = new Durability(history, faults);
-        Order order = new Order(history, faults);
-        Service service = new Service(history, faults);
+        FaultPeriods faults = new FaultPeriods(history);
+        DurabilityCheck durability = new DurabilityCheck(history, faults);
+        WriteOrderCheck order = new WriteOrderCheck(history, faults);
+        AvailabilityCheck service = new AvailabilityCheck(history, faults);
         ConvergenceCheck convergence = new ConvergenceCheck(history);
         return Stream.of(
                         durability.writersKeepWhatTheySaved(),
@@ -23,7 +23,7 @@ public final class Checker {
                         order.noHoles(),
                         order.noTagIsGivenTwice(),
                         order.eachWriteArrivesOnce(),
-                        new Currency(history, faults).currentIsTrue(),
+                        new CurrentStateCheck(history, faults).currentIsTrue(),
                         service.readsAreServed(),
                         convergence.allSettleInTime(),
                         convergence.allHoldTheSame(),

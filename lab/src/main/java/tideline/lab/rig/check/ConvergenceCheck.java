@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.List;
 import java.util.Map;
 import tideline.lab.fleet.Fingerprint;
-import tideline.lab.rig.check.Finding.Tally;
+import tideline.lab.rig.check.Finding.FindingBuilder;
 import tideline.lab.rig.history.Entry.Ended;
 import tideline.lab.rig.history.Entry.Settled;
 import tideline.lab.rig.history.History;
@@ -31,30 +31,30 @@ public final class ConvergenceCheck {
     }
 
     Finding allSettleInTime() {
-        Tally tally = new Tally(4, "Every replica has every writer's last write within 60 s");
+        FindingBuilder finding = new FindingBuilder(4, "Every replica has every writer's last write within 60 s");
         for (String replica : history.scenario().survivors()) {
             List<Settled> settled = history.of(replica, Settled.class);
             if (settled.isEmpty()) {
-                tally.check(false, () -> replica + " never settled");
+                finding.check(false, () -> replica + " never settled");
             } else {
                 long millis = millisToSettle(settled.getFirst());
-                tally.check(millis <= LIMIT_MILLIS, () -> replica + " settled after " + millis + " ms");
+                finding.check(millis <= LIMIT_MILLIS, () -> replica + " settled after " + millis + " ms");
             }
         }
-        return tally.finding();
+        return finding.finding();
     }
 
     Finding allHoldTheSame() {
-        Tally tally = new Tally(4, "At that moment their exports are identical, byte for byte");
+        FindingBuilder finding = new FindingBuilder(4, "At that moment their exports are identical, byte for byte");
         Map<Fingerprint, Long> votes = history.all(Settled.class).collect(groupingBy(Settled::fingerprint, counting()));
         votes.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .ifPresent(usual -> history.all(Settled.class)
-                        .forEach(settled -> tally.check(
+                        .forEach(settled -> finding.check(
                                 settled.fingerprint().equals(usual),
                                 settled,
                                 () -> "holds " + settled.fingerprint() + " and not " + usual)));
-        return tally.finding();
+        return finding.finding();
     }
 }

@@ -16,14 +16,14 @@ public record Finding(int promise, String claim, long checked, long violations, 
     private static final int MAX_EXAMPLES = 5;
 
     /** Counts the observations for one claim. */
-    static final class Tally {
+    static final class FindingBuilder {
         private final int promise;
         private final String claim;
         private final List<String> examples = new ArrayList<>();
         private long checked;
         private long violations;
 
-        Tally(int promise, String claim) {
+        FindingBuilder(int promise, String claim) {
             this.promise = promise;
             this.claim = claim;
         }

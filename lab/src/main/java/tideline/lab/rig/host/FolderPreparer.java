@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.lab.bench.HistoryArchive;
-import tideline.lab.bench.HistoryReplay;
-import tideline.lab.bench.PreparedFolder;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.prepare.HistoryArchive;
+import tideline.lab.prepare.HistoryReplay;
+import tideline.lab.prepare.PreparedFolder;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.workload.Workload;
 import tideline.sync.model.Role;
@@ -30,11 +30,11 @@ public final class FolderPreparer {
     }
 
     /** @param startEpochMillis when the load begins, or 0 if it does as soon as it can */
-    void prepare(List<Member> members, Scenario scenario, long startEpochMillis)
+    void prepare(List<HostedReplica> members, Scenario scenario, long startEpochMillis)
             throws IOException, InterruptedException {
         long historyEndMillis = System.currentTimeMillis();
         HistoryReplay replay = new HistoryReplay(archive);
-        for (Member member : members) {
+        for (HostedReplica member : members) {
             ReplicaSpec spec = member.process().spec();
             member.process().wipe();
             if (logs != null) {
@@ -50,7 +50,7 @@ public final class FolderPreparer {
         // The wait for the start must not eat into the six hours that the log holds.
         long waitMillis = Math.max(startEpochMillis, System.currentTimeMillis()) - historyEndMillis;
         Duration retention = HistoryReplay.LOG_RETENTION.plusMillis(waitMillis);
-        for (Member member : members) {
+        for (HostedReplica member : members) {
             member.process().respecify(spec -> spec.withFlags("--log-retention", retention.toSeconds() + "s"));
         }
     }

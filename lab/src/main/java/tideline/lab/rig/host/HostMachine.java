@@ -25,13 +25,13 @@ final class HostMachine {
     }
 
     /** Runs until interrupted. */
-    static void keepSampling(Stage stage, String host) throws InterruptedException {
+    static void keepSampling(RunContext context, String host) throws InterruptedException {
         int cores = SYSTEM.getAvailableProcessors();
         while (true) {
             double busy = Math.max(0, SYSTEM.getCpuLoad());
             double own = Math.max(0, SYSTEM.getProcessCpuLoad());
-            stage.record().add(new Loaded(host, stage.now(), cores, inCores(busy, cores), inCores(own, cores)));
-            Thread.sleep(stage.scenario().watch().sampleEveryMillis());
+            context.record().add(new Loaded(host, context.now(), cores, inCores(busy, cores), inCores(own, cores)));
+            Thread.sleep(context.scenario().watch().sampleEveryMillis());
         }
     }
 

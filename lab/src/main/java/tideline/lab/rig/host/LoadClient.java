@@ -10,7 +10,7 @@ import java.util.function.LongFunction;
 import tideline.lab.rig.history.Entry.Ended;
 import tideline.lab.rig.history.Entry.Request;
 import tideline.lab.rig.history.Entry.Saved;
-import tideline.lab.rig.host.Caller.Reply;
+import tideline.lab.rig.host.RecordingCaller.Reply;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.workload.Ndjson;
 import tideline.lab.workload.Workload;
@@ -25,10 +25,10 @@ final class LoadClient {
     private static final long BEACON_EVERY_MILLIS = 100;
     private static final String CONFIRMED = "?wait_for=peer&timeout=1s";
 
-    private final Stage stage;
-    private final Member member;
+    private final RunContext context;
+    private final HostedReplica member;
     private final Scenario.Load load;
-    private final Caller caller;
+    private final RecordingCaller caller;
     private final Workload workload;
     private final int writers;
     private final LongFunction<Edit> edits;
@@ -38,31 +38,31 @@ final class LoadClient {
     private int lastProbe;
     private int nextAssetToLoad;
 
-    LoadClient(Stage stage, Member member, Workload workload) {
-        this.stage = stage;
+    LoadClient(RunContext context, HostedReplica member, Workload workload) {
+        this.context = context;
         this.member = member;
-        this.load = stage.scenario().load();
-        this.caller = new Caller(stage, member.name(), Request.WRITE);
-        int index = stage.scenario().layout().indexOf(member.name());
+        this.load = context.scenario().load();
+        this.caller = new RecordingCaller(context, member.name(), Request.WRITE);
+        int index = context.scenario().layout().indexOf(member.name());
         this.workload = workload;
-        this.writers = stage.scenario().layout().replicas().size();
+        this.writers = context.scenario().layout().replicas().size();
         this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
         // A history's writers have used the first numbers, and the same number would make the same edits again.
-        this.edits = workload.writer(stage.scenario().startsFromHistory() ? Workload.WRITERS + index : index)::next;
-        this.writesPerMilli = load.writesPerSecond() / 1e3 * stage.scenario().shareOfRate(member.name());
-        this.isBeacon = stage.markers().isBeacon(member.name());
-        this.lastProbe = probeAt(stage.now());
+        this.edits = workload.writer(context.scenario().startsFromHistory() ? Workload.WRITERS + index : index)::next;
+        this.writesPerMilli = load.writesPerSecond() / 1e3 * context.scenario().shareOfRate(member.name());
+        this.isBeacon = context.markers().isBeacon(member.name());
+        this.lastProbe = probeAt(context.now());
     }
 
     void writeUntilTheEnd() throws InterruptedException {
         long everyMillis = isBeacon ? Math.min(BEACON_EVERY_MILLIS, load.batchEveryMillis()) : load.batchEveryMillis();
-        long last = Math.max(0, stage.now());
+        long last = Math.max(0, context.now());
         long next = last + ThreadLocalRandom.current().nextLong(everyMillis);
         // A train first makes the writes of the time that it has been away.
-        double owed = stage.scenario().gapMinutes().getOrDefault(member.name(), 0) * 60_000 * writesPerMilli;
+        double owed = context.scenario().gapMinutes().getOrDefault(member.name(), 0) * 60_000 * writesPerMilli;
         while (next < load.durationMillis()) {
-            stage.sleepUntil(next);
-            long now = stage.now();
+            context.sleepUntil(next);
+            long now = context.now();
             owed = member.isUp() ? owed + (now - last) * writesPerMilli : 0;
             last = now;
             int writes = (int) Math.min(owed, MAX_BATCH_WRITES);
@@ -70,20 +70,20 @@ final class LoadClient {
             if (member.isUp()) {
                 send(writes, now);
             }
-            next = Math.max(next + everyMillis, stage.now());
+            next = Math.max(next + everyMillis, context.now());
         }
     }
 
     void writeEnd() throws InterruptedException {
-        post(List.of(Markers.end(member.name())), "")
-                .ifPresent(reply -> stage.record().add(new Ended(member.name(), reply.until())));
+        post(List.of(MarkerRecords.end(member.name())), "")
+                .ifPresent(reply -> context.record().add(new Ended(member.name(), reply.until())));
     }
 
     long savedWrites() {
         return saved.sum();
     }
 
-    Caller caller() {
+    RecordingCaller caller() {
         return caller;
     }
 
@@ -94,15 +94,15 @@ final class LoadClient {
         }
         preload(batch, now);
         if (isBeacon) {
-            batch.add(Markers.beacon(member.name(), now));
+            batch.add(MarkerRecords.beacon(member.name(), now));
         }
         int probe = probeAt(now);
         if (probe > lastProbe) {
             lastProbe = probe;
             boolean confirmed = ThreadLocalRandom.current().nextDouble() < load.confirmedShare();
-            batch.add(stage.markers().probe(member.name(), probe));
+            batch.add(context.markers().probe(member.name(), probe));
             post(batch, confirmed ? CONFIRMED : "")
-                    .ifPresent(reply -> stage.record().add(saved(reply, probe, confirmed)));
+                    .ifPresent(reply -> context.record().add(saved(reply, probe, confirmed)));
         } else if (!batch.isEmpty()) {
             post(batch, "");
         }
@@ -131,14 +131,21 @@ final class LoadClient {
         JsonNode tags = reply.json().required("tags");
         String first = tags.required(0).asText();
         String last = tags.required(tags.size() - 1).asText();
-        String clock = Tags.clockOf(last);
+        String clock = TagText.clockOf(last);
         boolean onPeer = confirmed && reply.answer().status() == 200;
         return new Saved(
-                member.name(), reply.at(), reply.until(), probe, clock, Tags.tickOf(first), Tags.tickOf(last), onPeer);
+                member.name(),
+                reply.at(),
+                reply.until(),
+                probe,
+                clock,
+                TagText.tickOf(first),
+                TagText.tickOf(last),
+                onPeer);
     }
 
     /** Probes are numbered by time, so a host that lost power goes on without knowing which it had sent. */
     private int probeAt(long time) {
-        return (int) Math.floorDiv(time, stage.scenario().watch().probeEveryMillis());
+        return (int) Math.floorDiv(time, context.scenario().watch().probeEveryMillis());
     }
 }

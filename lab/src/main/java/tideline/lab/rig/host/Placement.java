@@ -46,7 +46,7 @@ public record Placement(
     }
 
     /** This host's replicas, wired but not started. */
-    List<Member> members(Scenario scenario) throws IOException {
+    List<HostedReplica> members(Scenario scenario) throws IOException {
         List<List<String>> shares = scenario.layout().shareOut(hosts.size(), depotsAlone);
         Map<String, InetSocketAddress> addresses = new HashMap<>();
         for (int host = 0; host < hosts.size(); host++) {
@@ -55,31 +55,31 @@ public record Placement(
                 addresses.put(share.get(slot), new InetSocketAddress(hosts.get(host), firstPort + 2 * slot));
             }
         }
-        List<Member> members = new ArrayList<>();
+        List<HostedReplica> members = new ArrayList<>();
         for (String name : shares.get(index)) {
-            List<Wire> wires = new ArrayList<>();
+            List<DialledLink> links = new ArrayList<>();
             Layout layout = scenario.layout();
             for (String peer : Stream.concat(layout.peersOf(name).stream(), layout.neighboursOf(name).stream())
                     .toList()) {
-                wires.add(new Wire(name, peer, LinkProxy.to(Objects.requireNonNull(addresses.get(peer)))));
+                links.add(new DialledLink(name, peer, LinkProxy.to(Objects.requireNonNull(addresses.get(peer)))));
             }
             if (scenario.gapMinutes().containsKey(name)) {
-                wires.forEach(wire -> wire.proxy().cut()); // Or it would catch up before the timeline begins.
+                links.forEach(link -> link.proxy().cut()); // Or it would catch up before the timeline begins.
             }
             int port = Objects.requireNonNull(addresses.get(name)).getPort();
-            members.add(new Member(new ReplicaProcess(spec(name, port, wires, scenario)), wires, releases));
+            members.add(new HostedReplica(new ReplicaProcess(spec(name, port, links, scenario)), links, releases));
         }
         return members;
     }
 
-    private ReplicaSpec spec(String name, int port, List<Wire> wires, Scenario scenario) throws IOException {
+    private ReplicaSpec spec(String name, int port, List<DialledLink> links, Scenario scenario) throws IOException {
         InetSocketAddress link =
                 hosts.size() == 1 ? ReplicaSpec.loopback(port) : new InetSocketAddress("0.0.0.0", port);
         ReplicaSpec spec = ReplicaSpec.at(
                         name, Layout.role(name), data.resolve(name), ReplicaSpec.loopback(port + 1), link)
                 .withLauncher(releases.previous())
-                .withPeers(addressesOf(wires, Role.DEPOT))
-                .withNeighbours(addressesOf(wires, Role.TRAIN))
+                .withPeers(addressesOf(links, Role.DEPOT))
+                .withNeighbours(addressesOf(links, Role.TRAIN))
                 .withFlags(scenario.serveFlags().toArray(String[]::new))
                 .withFlags(tlsFlags(name))
                 .withJavaOptions(scenario.javaOptions().toArray(String[]::new));
@@ -87,10 +87,10 @@ public record Placement(
         return spec.role() == Role.TRAIN ? spec.yielding() : spec;
     }
 
-    private static List<InetSocketAddress> addressesOf(List<Wire> wires, Role peers) {
-        return wires.stream()
-                .filter(wire -> Layout.role(wire.peer()) == peers)
-                .map(wire -> wire.proxy().address())
+    private static List<InetSocketAddress> addressesOf(List<DialledLink> links, Role peers) {
+        return links.stream()
+                .filter(link -> Layout.role(link.peer()) == peers)
+                .map(link -> link.proxy().address())
                 .toList();
     }
 

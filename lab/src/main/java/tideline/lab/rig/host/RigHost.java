@@ -32,7 +32,7 @@ public final class RigHost implements AutoCloseable {
     private final Placement placement;
     private final @Nullable FolderPreparer preparer;
     private final PrintWriter progress;
-    private final List<Member> members;
+    private final List<HostedReplica> members;
     private final RecordFile record;
 
     /** @param preparer null unless the scenario starts from a history */
@@ -56,48 +56,48 @@ public final class RigHost implements AutoCloseable {
         prepareFolders(0);
         startAll(member -> member.suffer(Action.START));
         awaitAllCurrent();
-        Stage stage = join(runStartingAt.apply(System.currentTimeMillis()));
+        RunContext context = join(runStartingAt.apply(System.currentTimeMillis()));
         members.forEach(member -> record.add(new Did(member.name(), -1, -1, Action.START)));
-        play(stage, 0);
+        play(context, 0);
     }
 
     /** Takes part in a run with a fixed start. After a power cut, the same call picks the run up where it is by then. */
     public void runWithOthers(Run run) throws IOException, InterruptedException {
-        Stage stage = join(run);
+        RunContext context = join(run);
         prepareFolders(run.startEpochMillis());
-        long joinedAt = record.earlier().isEmpty() ? 0 : stage.now();
+        long joinedAt = record.earlier().isEmpty() ? 0 : context.now();
         record.earlier().stream()
                 .mapToLong(Entry::at)
                 .max()
                 .ifPresent(lastSign ->
                         members.forEach(member -> record.add(new Did(member.name(), lastSign, joinedAt, Action.KILL))));
         startAll(member -> {
-            Director director = new Director(stage, member);
-            director.playLinks(0, joinedAt);
-            director.act(Action.START);
+            FaultInjector injector = new FaultInjector(context, member);
+            injector.playLinks(0, joinedAt);
+            injector.act(Action.START);
         });
-        play(stage, joinedAt);
+        play(context, joinedAt);
         // Other hosts' replicas may still need these.
-        stage.sleepUntil(scenario.load().durationMillis() + ConvergenceCheck.LIMIT_MILLIS);
+        context.sleepUntil(scenario.load().durationMillis() + ConvergenceCheck.LIMIT_MILLIS);
     }
 
     @Override
     public void close() throws IOException {
-        for (Member member : members) {
+        for (HostedReplica member : members) {
             member.close();
         }
         record.close();
     }
 
-    private Stage join(Run run) throws IOException {
+    private RunContext join(Run run) throws IOException {
         if (record.earlier().stream()
                 .anyMatch(
                         entry -> entry instanceof Joined joined && !joined.run().equals(run))) {
             throw new IllegalArgumentException("the output folder holds an unfinished record of another run");
         }
-        Stage stage = new Stage(run, scenario, record);
-        record.add(new Joined(placement.name(), stage.now(), run, HostMachine.describe()));
-        return stage;
+        RunContext context = new RunContext(run, scenario, record);
+        record.add(new Joined(placement.name(), context.now(), run, HostMachine.describe()));
+        return context;
     }
 
     private void prepareFolders(long startEpochMillis) throws IOException, InterruptedException {
@@ -107,16 +107,16 @@ public final class RigHost implements AutoCloseable {
     }
 
     private interface Start {
-        void of(Member member) throws IOException, InterruptedException;
+        void of(HostedReplica member) throws IOException, InterruptedException;
     }
 
     private void startAll(Start start) throws IOException, InterruptedException {
         progress.println("Starting " + members.size() + " replicas");
         Semaphore cores = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
-        try (Crew crew = new Crew()) {
-            for (Member member : members) {
+        try (TaskGroup tasks = new TaskGroup()) {
+            for (HostedReplica member : members) {
                 cores.acquire();
-                crew.start(() -> {
+                tasks.start(() -> {
                     try {
                         start.of(member);
                     } finally {
@@ -124,14 +124,14 @@ public final class RigHost implements AutoCloseable {
                     }
                 });
             }
-            crew.await();
+            tasks.await();
         }
     }
 
     /** Gives up quietly: a fleet that does not form is for the checker to report. */
     private void awaitAllCurrent() throws IOException, InterruptedException {
         long deadline = System.currentTimeMillis() + FLEET_FORMING_MILLIS;
-        for (Member member : members) {
+        for (HostedReplica member : members) {
             while (!scenario.gapMinutes().containsKey(member.name())
                     && !member.api().get("/v1/status").state().equals("current")
                     && System.currentTimeMillis() < deadline) {
@@ -140,50 +140,50 @@ public final class RigHost implements AutoCloseable {
         }
     }
 
-    private void play(Stage stage, long from) throws IOException, InterruptedException {
+    private void play(RunContext context, long from) throws IOException, InterruptedException {
         Workload workload = preparer != null
                 ? preparer.workload()
-                : new Workload(stage.run().seed(), scenario.load().assets());
+                : new Workload(context.run().seed(), scenario.load().assets());
         List<String> everyone = scenario.layout().replicas();
-        List<Crew.Task> endings = new ArrayList<>();
-        try (Crew crew = new Crew()) {
-            crew.startEndless(() -> HostMachine.keepSampling(stage, placement.name()));
-            for (Member member : members) {
-                Director director = new Director(stage, member);
-                LoadClient writer = new LoadClient(stage, member, workload);
-                Reader reader = new Reader(stage, member);
-                Sampler sampler = new Sampler(stage, member, writer, reader);
-                crew.start(() -> director.playLinks(from, Long.MAX_VALUE));
-                crew.start(() -> director.playProcess(from));
-                crew.start(writer::writeUntilTheEnd);
-                crew.startEndless(() -> reader.keepGlancing(sampler::nudge));
-                crew.startEndless(() -> reader.keepScanning(everyone));
-                crew.startEndless(sampler::keepSampling);
+        List<TaskGroup.Task> endings = new ArrayList<>();
+        try (TaskGroup tasks = new TaskGroup()) {
+            tasks.startEndless(() -> HostMachine.keepSampling(context, placement.name()));
+            for (HostedReplica member : members) {
+                FaultInjector injector = new FaultInjector(context, member);
+                LoadClient writer = new LoadClient(context, member, workload);
+                ReadClient reader = new ReadClient(context, member);
+                CostSampler sampler = new CostSampler(context, member, writer, reader);
+                tasks.start(() -> injector.playLinks(from, Long.MAX_VALUE));
+                tasks.start(() -> injector.playProcess(from));
+                tasks.start(writer::writeUntilTheEnd);
+                tasks.startEndless(() -> reader.keepGlancing(sampler::nudge));
+                tasks.startEndless(() -> reader.keepScanning(everyone));
+                tasks.startEndless(sampler::keepSampling);
                 if (scenario.watch().followsFeed()) {
-                    crew.startEndless(new Follower(stage, member)::keepFollowing);
+                    tasks.startEndless(new FeedFollower(context, member)::keepFollowing);
                 }
-                if (stage.survivors().contains(member.name())) {
+                if (context.survivors().contains(member.name())) {
                     endings.add(() -> {
                         writer.writeEnd();
-                        reader.settle(vouchedForBy(member, stage), stage.now() + PATIENCE_MILLIS);
+                        reader.settle(vouchedForBy(member, context), context.now() + PATIENCE_MILLIS);
                     });
                 }
             }
             progress.println("Writing for " + scenario.load().durationMillis() / 1000 + " s, with seed "
-                    + stage.run().seed());
-            crew.await();
+                    + context.run().seed());
+            tasks.await();
             progress.println("Waiting for the fleet to settle");
-            endings.forEach(crew::start);
-            crew.await();
+            endings.forEach(tasks::start);
+            tasks.await();
         }
     }
 
     /** Each survivor reads its own probes in the final data, and the first also reads those of the dead. */
-    private List<String> vouchedForBy(Member member, Stage stage) {
-        boolean isFirst = stage.survivors().getFirst().equals(member.name());
+    private List<String> vouchedForBy(HostedReplica member, RunContext context) {
+        boolean isFirst = context.survivors().getFirst().equals(member.name());
         return scenario.layout().replicas().stream()
                 .filter(writer -> writer.equals(member.name())
-                        || (isFirst && !stage.survivors().contains(writer)))
+                        || (isFirst && !context.survivors().contains(writer)))
                 .toList();
     }
 }

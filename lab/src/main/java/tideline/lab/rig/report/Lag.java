@@ -3,7 +3,7 @@ package tideline.lab.rig.report;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
-import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.History;
 
@@ -20,8 +20,8 @@ final class Lag {
         this.connected = history.scenario().undisturbed();
     }
 
-    Spread secondsDuring(Period period) {
-        return Spread.of(
+    Distribution secondsDuring(Period period) {
+        return Distribution.of(
                 connected.stream().flatMap(replica -> glances(replica, period)).flatMapToDouble(Lag::ages));
     }
 

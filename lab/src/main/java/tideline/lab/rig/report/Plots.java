@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.Entry.Loaded;
 import tideline.lab.rig.history.History;
@@ -20,12 +20,12 @@ final class Plots {
     private static final int MAX_POINTS = 90;
 
     private final History history;
-    private final List<Return> returns;
+    private final List<TrainReturn> returns;
     private final Rates rates;
     private final List<String> replicas;
     private final List<Period> slices;
 
-    Plots(History history, List<Return> returns) {
+    Plots(History history, List<TrainReturn> returns) {
         this.history = history;
         this.returns = returns;
         this.rates = new Rates(history);
@@ -65,9 +65,9 @@ final class Plots {
         return charts;
     }
 
-    private Chart perReturn(String title, String xLabel, Function<Return, Point> point) {
+    private Chart perReturn(String title, String xLabel, Function<TrainReturn, Point> point) {
         Chart chart = new Chart(title, xLabel);
-        for (Return.Way way : Return.Way.values()) {
+        for (TrainReturn.Way way : TrainReturn.Way.values()) {
             chart.dots(
                     way.toString().replace('_', ' '),
                     returns.stream()
@@ -114,19 +114,19 @@ final class Plots {
     }
 
     private Chart hosts() {
-        List<Spread> busy = slices.stream()
-                .map(slice -> Spread.of(history.all(Loaded.class)
+        List<Distribution> busy = slices.stream()
+                .map(slice -> Distribution.of(history.all(Loaded.class)
                         .filter(load -> slice.contains(load.at()))
                         .mapToDouble(load -> 100 * load.busyCores() / load.cores())))
                 .toList();
         return withSpread(new Chart("Percent of each machine's cores that were busy", TIME), busy);
     }
 
-    private Chart withSpread(Chart chart, List<Spread> bySlice) {
-        Function<ToDoubleFunction<Spread>, List<Point>> line = part -> IntStream.range(0, slices.size())
+    private Chart withSpread(Chart chart, List<Distribution> bySlice) {
+        Function<ToDoubleFunction<Distribution>, List<Point>> line = part -> IntStream.range(0, slices.size())
                 .mapToObj(i -> new Point(slices.get(i).to() / 1e3, part.applyAsDouble(bySlice.get(i))))
                 .toList();
-        return chart.line("median", line.apply(Spread::median)).line("p99", line.apply(Spread::p99));
+        return chart.line("median", line.apply(Distribution::median)).line("p99", line.apply(Distribution::p99));
     }
 
     private List<Point> overTime(ToDoubleFunction<Period> value) {

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.History;
 

@@ -17,9 +17,9 @@ public final class RigReport {
     private final Map<String, Chart> charts;
 
     public RigReport(History history) {
-        List<Return> returns = Return.allIn(history);
+        List<TrainReturn> returns = TrainReturn.allIn(history);
         this.history = history;
-        this.summary = new Figures(history, returns).summary();
+        this.summary = new SummaryBuilder(history, returns).summary();
         this.charts = new Plots(history, returns).all();
     }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import tideline.lab.rig.check.Faults.Period;
+import tideline.lab.rig.check.FaultPeriods.Period;
 import tideline.lab.rig.history.Entry.Sampled;
 import tideline.lab.rig.history.History;
 import tideline.lab.rig.scenario.Action;
@@ -24,13 +24,13 @@ record SharedLinks(History history) {
                         Collections.min(group),
                         new Summary.SharedLinkUse(
                                 megabits(group, calm),
-                                Spread.rounded(bytes(group, storm) / 1e6),
+                                Distribution.rounded(bytes(group, storm) / 1e6),
                                 megabits(group, after))));
         return uses;
     }
 
     private double megabits(List<String> group, Period period) {
-        return Spread.rounded(bytes(group, period) * 8e-3 / Math.max(1, period.to() - period.from()));
+        return Distribution.rounded(bytes(group, period) * 8e-3 / Math.max(1, period.to() - period.from()));
     }
 
     private long bytes(List<String> group, Period period) {

@@ -30,19 +30,19 @@ public record Summary(
         long writesPerSecondSaved,
         long records,
         long exportBytes,
-        Spread secondsToSettle,
+        Distribution secondsToSettle,
         Map<String, Returns> returns,
-        Spread calmLagSeconds,
-        Spread stormLagSeconds,
+        Distribution calmLagSeconds,
+        Distribution stormLagSeconds,
         long timesGoneOfflineInStorm,
         double depotCpuSecondsPerReturn,
         Map<String, SharedLinkUse> sharedLinks,
         Map<String, Cost> calmCosts,
-        Spread calmBusyShareOfHosts,
-        Spread stormBusyShareOfHosts,
-        Spread rigCoresPerHost,
-        Spread slowestWriteMillisPerReplica,
-        Spread slowestReadMillisPerReplica,
+        Distribution calmBusyShareOfHosts,
+        Distribution stormBusyShareOfHosts,
+        Distribution rigCoresPerHost,
+        Distribution slowestWriteMillisPerReplica,
+        Distribution slowestReadMillisPerReplica,
         double duplicateShare,
         long snapshots,
         List<Finding> findings) {
@@ -56,10 +56,10 @@ public record Summary(
             long neverCurrent,
             double shortestAwaySeconds,
             double longestAwaySeconds,
-            Spread secondsToCurrent,
-            Spread secondsUntilOwnWritesAreSafe,
-            Spread linkFloorSeconds,
-            Spread megabytes,
+            Distribution secondsToCurrent,
+            Distribution secondsUntilOwnWritesAreSafe,
+            Distribution linkFloorSeconds,
+            Distribution megabytes,
             long totalBytes,
             double bytesPerWrite,
             long duplicateWrites) {}
@@ -68,12 +68,12 @@ public record Summary(
     public record SharedLinkUse(double calmMegabits, double stormMegabytes, double megabitsAfterStorm) {}
 
     public record Cost(
-            Spread cores,
-            Spread memoryMegabytes,
-            Spread threads,
-            Spread sockets,
-            Spread megabitsIn,
-            Spread megabitsOut) {}
+            Distribution cores,
+            Distribution memoryMegabytes,
+            Distribution threads,
+            Distribution sockets,
+            Distribution megabitsIn,
+            Distribution megabitsOut) {}
 
     public String toPrettyJson() throws JsonProcessingException {
         return JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";

@@ -14,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tideline.lab.fleet.Shape;
+import tideline.lab.fleet.LinkShape;
 
 /** Reads a scenario file, whose language {@code scenarios/README.md} describes. */
 public final class ScenarioText {
@@ -147,9 +147,9 @@ public final class ScenarioText {
         if (peer != null) {
             layout.indexOf(peer);
         }
-        Shape shape = step.group("rate") == null
-                ? Shape.UNLIMITED
-                : new Shape(Double.parseDouble(step.group("rate")), (int)
+        LinkShape shape = step.group("rate") == null
+                ? LinkShape.UNLIMITED
+                : new LinkShape(Double.parseDouble(step.group("rate")), (int)
                         millis(Objects.requireNonNullElse(step.group("trip"), "0ms")));
         long at = millis(step.group("at"));
         long over = step.group("over") == null ? 0 : millis(step.group("over"));

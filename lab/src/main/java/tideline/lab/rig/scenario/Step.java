@@ -2,7 +2,7 @@ package tideline.lab.rig.scenario;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.lab.fleet.Shape;
+import tideline.lab.fleet.LinkShape;
 import tideline.sync.model.Role;
 
 /**
@@ -17,10 +17,10 @@ public record Step(
         Action action,
         String replica,
         @Nullable String peer,
-        Shape shape,
+        LinkShape shape,
         List<String> group) {
     static Step of(long atMillis, Action action, String replica) {
-        return new Step(atMillis, action, replica, null, Shape.UNLIMITED, List.of());
+        return new Step(atMillis, action, replica, null, LinkShape.UNLIMITED, List.of());
     }
 
     /** Whether this step acts on the link between two replicas, in either order. */

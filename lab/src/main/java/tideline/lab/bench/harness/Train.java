@@ -1,0 +1,32 @@
+package tideline.lab.bench.harness;
+
+import java.util.List;
+import tideline.lab.fleet.Api;
+import tideline.lab.fleet.Direction;
+import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.ReplicaProcess;
+
+/** A train's replica, and its links to its depots in order of preference. */
+public record Train(int number, ReplicaProcess replica, List<LinkProxy> links) {
+    public static String nameOf(int number) {
+        return "train-" + number;
+    }
+
+    public Api api() {
+        return replica.api();
+    }
+
+    /** To the depot that it prefers. */
+    public LinkProxy link() {
+        return links.getFirst();
+    }
+
+    /** Both ways, with TLS and handshakes. */
+    public long linkBytes() {
+        return linkBytes(Direction.OUT) + linkBytes(Direction.BACK);
+    }
+
+    long linkBytes(Direction direction) {
+        return links.stream().mapToLong(link -> link.bytes(direction)).sum();
+    }
+}

@@ -1,0 +1,62 @@
+package tideline.lab.bench.stub;
+
+import java.io.IOException;
+import java.util.List;
+import tideline.clock.Lineage;
+import tideline.clock.Verdict;
+import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.Testbed;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.sync.wire.Message.Ack;
+import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.VerdictReply;
+import tideline.sync.wire.Message.Writes;
+
+/** A {@link StubTrain} that streams writes to a depot. For one thread at a time. */
+final class StubUploader implements AutoCloseable {
+    private final StubTrain peer;
+    private final Lineage lineage;
+    private final long stream;
+    private long messages;
+    private long writesSent;
+
+    StubUploader(Testbed testbed, HistoryBuilder past, ReplicaProcess depot, String name)
+            throws IOException, InterruptedException {
+        this.lineage = past.lineage();
+        this.peer = new StubTrain(testbed, name);
+        peer.link(depot, past.map());
+        peer.beat(true);
+        this.stream = peer.await(Request.class).stream();
+        peer.send(new VerdictReply(stream, new Verdict(Verdict.Kind.CURRENT, 0), 0, 0, false));
+        peer.await(Ack.class);
+    }
+
+    StubTrain peer() {
+        return peer;
+    }
+
+    void send(List<Write> writes) {
+        if (!writes.isEmpty()) {
+            messages++;
+            writesSent += writes.size();
+            List<Block> blocks = Blocks.encode(writes, lineage);
+            peer.send(new Writes(
+                    stream, writesSent, false, blocks.stream().map(Block::bytes).toList()));
+        }
+    }
+
+    /** Returns once the depot has confirmed all that was sent. */
+    @Override
+    public void close() throws IOException {
+        try (peer) {
+            for (long confirmed = 0; confirmed < messages; ) {
+                confirmed = peer.await(Ack.class).messages();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package tideline.lab.demo;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.LinkShape;
+import tideline.lab.fleet.LocalFleet;
+import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.fleet.ReplicaSpec;
+import tideline.sync.model.Role;
+
+/** The demo's fleet: two linked depots, and four trains that each reach one of them over a slow radio. The last two are neighbours. */
+final class DemoFleet {
+    static final int RETENTION_SECONDS = 20;
+
+    /** Slow enough to watch a train catch up. */
+    private static final LinkShape RADIO = new LinkShape(2, 40);
+
+    private final LocalFleet fleet;
+    private final String webOrigin;
+    private final Map<String, ReplicaProcess> replicas = new LinkedHashMap<>();
+    private final Map<String, LinkProxy> radios = new LinkedHashMap<>();
+
+    /** @param webOrigin the site whose pages may call the replicas */
+    DemoFleet(LocalFleet fleet, String webOrigin) throws IOException {
+        this.fleet = fleet;
+        this.webOrigin = webOrigin;
+        ReplicaSpec first = spec("depot-1", Role.DEPOT);
+        ReplicaSpec second = spec("depot-2", Role.DEPOT);
+        add(first, second.link());
+        add(second, first.link());
+        addTrain("train-1", first);
+        addTrain("train-2", second);
+        addTrain("train-3", second);
+        addTrain("train-4", second);
+        introduce(replica("train-3"), replica("train-4"));
+        introduce(replica("train-4"), replica("train-3"));
+    }
+
+    List<ReplicaProcess> replicas() {
+        return fleet.replicas();
+    }
+
+    ReplicaProcess replica(String name) {
+        return Objects.requireNonNull(replicas.get(name));
+    }
+
+    LinkProxy radio(String train) {
+        return Objects.requireNonNull(radios.get(train));
+    }
+
+    private void addTrain(String name, ReplicaSpec depot) throws IOException {
+        LinkProxy radio = fleet.linkTo(depot);
+        radio.shape(RADIO);
+        radios.put(name, radio);
+        add(spec(name, Role.TRAIN), radio.address());
+    }
+
+    private static void introduce(ReplicaProcess train, ReplicaProcess neighbour) {
+        train.respecify(spec -> spec.withNeighbours(List.of(neighbour.spec().link())));
+    }
+
+    private void add(ReplicaSpec spec, InetSocketAddress peer) {
+        replicas.put(spec.name(), fleet.add(spec.withPeers(List.of(peer))));
+    }
+
+    private ReplicaSpec spec(String name, Role role) {
+        return fleet.spec(name, role)
+                .withFlags("--log-retention", RETENTION_SECONDS + "s", "--allow-origin", webOrigin);
+    }
+}

@@ -1,0 +1,219 @@
+package tideline.lab.prepare;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.lab.measure.Parallel;
+import tideline.log.Log;
+import tideline.log.LogLimits;
+import tideline.record.block.Block;
+import tideline.server.DataFolder;
+import tideline.server.StartupException;
+import tideline.store.RocksStore;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotReader;
+import tideline.store.api.Store;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.wire.Membership;
+
+/** A replica's data folder, written by its own log and store but with no replica running. */
+public final class PreparedFolder implements AutoCloseable {
+    public static final Membership MEMBERSHIP = new Membership(Membership.Stage.COMMITTED, null, List.of(1L));
+
+    private static final LogLimits KEEP_ALL = LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    private final Path path;
+    private final DataFolder folder;
+    private final Lineage lineage;
+    private final Log log;
+    private RocksStore store;
+    private ClockMap map;
+    private List<Block> batch = new ArrayList<>();
+    private long batchBytes;
+    private long freeWhenSettledBytes;
+    private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
+
+    public PreparedFolder(Path path, String name, Lineage lineage) throws IOException {
+        this.path = path;
+        this.folder = claim(path, name);
+        this.lineage = lineage;
+        this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
+        new ReplicaMetadata(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of(), List.of())
+                .save(new FileDisk(folder.log()));
+        this.store = RocksStore.open(folder.store(), lineage);
+        this.map = store.applied();
+        this.freeWhenSettledBytes = freeBytes();
+    }
+
+    public ClockMap map() {
+        return map;
+    }
+
+    public void log(List<Block> blocks, long arrivalMillis) {
+        log.append(blocks, arrivalMillis);
+    }
+
+    /** Returns before the store has them, so that the next batch is gathered while this one is applied. */
+    public void apply(List<Block> blocks) {
+        for (Block block : blocks) {
+            if (batchBytes + block.rawBytes() > store.batchLimitBytes()) {
+                startApplying();
+            }
+            block.ranges().openings().forEach(lineage::add);
+            batch.add(block);
+            batchBytes += block.rawBytes();
+            map = map.advance(block.ranges());
+        }
+    }
+
+    /** From here on, prepares snapshots as a running depot would, for a history that is to end at some time. */
+    PreparedSnapshotReplay prepareSnapshots(Duration retention, long nowMillis, long endMillis) {
+        flush();
+        return new PreparedSnapshotReplay(store, retention, nowMillis, endMillis);
+    }
+
+    /** Runs a task once all the blocks so far are applied, and before any more are. */
+    void afterApplying(Runnable task) {
+        startApplying();
+        applying = applying.thenRunAsync(task, Thread.ofPlatform()::start);
+    }
+
+    /** Moves the log's cutoff past all that was applied. */
+    public void cutLog() {
+        flush();
+        log.saveLineage();
+        log.raise(map);
+    }
+
+    /** Lets the store drop the tombstones of all that was applied. */
+    public void reclaim() {
+        flush();
+        store.reclaim(map);
+    }
+
+    /** Makes new folders, each named after its replica, that hold what this one does. */
+    public void copyTo(List<Path> others) throws IOException, InterruptedException {
+        flush();
+        store.close();
+        Parallel.forEach(others, other -> copy(path, other, other.getFileName().toString()));
+        store = RocksStore.open(folder.store(), lineage);
+    }
+
+    /** Does all the compaction that the writes so far have made due. */
+    public void settle() {
+        flush();
+        store.finishCompaction();
+        freeWhenSettledBytes = freeBytes();
+    }
+
+    /** Compaction falls behind a replay, and needs about as much room again as what has piled up. */
+    void settleIfRoomIsShort() {
+        if (freeBytes() < freeWhenSettledBytes * 2 / 3) {
+            settle();
+        }
+    }
+
+    /** The size of the snapshot that a replica which holds these writes would get from this one. */
+    public long snapshotBytes(ClockMap held) {
+        long bytes = 0;
+        try (SnapshotReader snapshot = store.readSnapshot(held)) {
+            for (SnapshotChunk chunk; (chunk = snapshot.nextChunk()) != null; ) {
+                bytes += chunk.bytes().length;
+            }
+        }
+        return bytes;
+    }
+
+    /** Makes an empty folder whose log is a symbolic link to another, which is emptied. */
+    public static void createWithLogIn(Path path, String name, Path logFolder) throws IOException {
+        FileTrees.delete(logFolder);
+        try (DataFolder empty = claim(path, name)) {
+            Files.delete(empty.log());
+            Files.createSymbolicLink(
+                    empty.log(), Files.createDirectories(logFolder).toAbsolutePath());
+        }
+    }
+
+    /** Makes a new folder for the replica of this name, from one that nothing is writing to. */
+    public static void copy(Path source, Path target, String name) throws IOException {
+        try (DataFolder copy = claim(target, name)) {
+            List<Path> segments;
+            try (Stream<Path> files = Files.list(source.resolve("log"))) {
+                segments = files.filter(file -> file.toString().endsWith(".log"))
+                        .sorted()
+                        .toList();
+            }
+            Path open = segments.getLast();
+            share(source.resolve("log"), copy.log(), file -> file.toString().endsWith(".log") && !file.equals(open));
+            share(source.resolve("store"), copy.store(), PreparedFolder::isImmutableInStore);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (folder;
+                log;
+                Store _ = store) {
+            flush();
+        }
+    }
+
+    /** Copies link to the files that never change, so that many replicas fit on one disk. */
+    private static void share(Path source, Path target, Predicate<Path> isImmutable) throws IOException {
+        boolean sameDisk = Files.getFileStore(target).equals(Files.getFileStore(source));
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Path copy = target.resolve(source.relativize(path));
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(copy);
+                } else if (sameDisk && isImmutable.test(path)) {
+                    Files.createLink(copy, path);
+                } else {
+                    Files.copy(path, copy);
+                }
+            }
+        }
+    }
+
+    private static boolean isImmutableInStore(Path file) {
+        return file.toString().endsWith(".sst") || file.toString().matches(".*/prepared/(pages|flushes)/.*");
+    }
+
+    private long freeBytes() {
+        return path.toFile().getUsableSpace();
+    }
+
+    private void startApplying() {
+        applying.join();
+        List<Block> full = batch;
+        batch = new ArrayList<>();
+        batchBytes = 0;
+        if (!full.isEmpty()) {
+            applying = CompletableFuture.runAsync(() -> store.apply(full), Thread.ofPlatform()::start);
+        }
+    }
+
+    private void flush() {
+        startApplying();
+        applying.join();
+        store.flush();
+    }
+
+    private static DataFolder claim(Path path, String name) throws IOException {
+        try {
+            return DataFolder.open(path, name);
+        } catch (StartupException e) {
+            throw new IOException(e);
+        }
+    }
+}

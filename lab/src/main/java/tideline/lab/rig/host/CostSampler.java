@@ -1,0 +1,109 @@
+package tideline.lab.rig.host;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import tideline.lab.fleet.Direction;
+import tideline.lab.fleet.ProcessUsage;
+import tideline.lab.rig.history.Entry.Footprint;
+import tideline.lab.rig.history.Entry.Received;
+import tideline.lab.rig.history.Entry.Sampled;
+import tideline.lab.rig.history.Entry.Served;
+import tideline.lab.rig.scenario.Layout;
+import tideline.sync.model.Role;
+
+/** Takes down what one replica costs, adding up its counters across restarts. */
+final class CostSampler {
+    private record Counts(long cpuMillis, Received received) {
+        static final Counts ZERO = new Counts(0, Received.NOTHING);
+
+        Counts plus(Counts other) {
+            return new Counts(cpuMillis + other.cpuMillis, received.plus(other.received));
+        }
+    }
+
+    private final RunContext context;
+    private final HostedReplica member;
+    private final LoadClient writer;
+    private final ReadClient reader;
+    private final Semaphore nudges = new Semaphore(0);
+    private int startsSeen;
+    private Counts ofEarlierProcesses = Counts.ZERO;
+    private Counts total = Counts.ZERO;
+
+    CostSampler(RunContext context, HostedReplica member, LoadClient writer, ReadClient reader) {
+        this.context = context;
+        this.member = member;
+        this.writer = writer;
+        this.reader = reader;
+    }
+
+    /** Asks, from any thread, for a sample now. */
+    void nudge() {
+        nudges.release();
+    }
+
+    /** Runs until interrupted. */
+    void keepSampling() throws InterruptedException {
+        while (true) {
+            if (member.isUp()) {
+                sample();
+            }
+            if (nudges.tryAcquire(context.scenario().watch().sampleEveryMillis(), TimeUnit.MILLISECONDS)) {
+                nudges.drainPermits();
+            }
+        }
+    }
+
+    private void sample() throws InterruptedException {
+        int starts = member.starts();
+        Received received;
+        long unsent;
+        ProcessUsage usage;
+        long saved = writer.savedWrites();
+        try {
+            JsonNode status = member.api().status();
+            unsent = status.required("unsent_writes").asLong();
+            JsonNode counters = status.required("received");
+            received = new Received(
+                    counters.required("writes").asLong(),
+                    counters.required("duplicates").asLong(),
+                    counters.required("snapshots").asLong(),
+                    counters.path("compacted").asLong()); // The previous release has no such counter.
+            usage = member.process().usage();
+        } catch (IOException _) {
+            return; // Its clients record that it is gone.
+        }
+        if (starts != startsSeen) {
+            startsSeen = starts;
+            ofEarlierProcesses = total;
+        }
+        total = ofEarlierProcesses.plus(new Counts(usage.cpuMillis(), received));
+        context.record()
+                .add(new Sampled(
+                        member.name(),
+                        context.now(),
+                        total.cpuMillis(),
+                        new Footprint(usage.proportionalBytes() / 1_000_000, usage.threads(), usage.sockets()),
+                        new Served(
+                                saved,
+                                unsent,
+                                writer.caller().takeSlowestMillis(),
+                                reader.caller().takeSlowestMillis()),
+                        total.received(),
+                        bytes(Direction.BACK),
+                        bytes(Direction.OUT)));
+    }
+
+    /** By depot. What neighbours exchange crosses no radio. */
+    private Map<String, Long> bytes(Direction direction) {
+        return member.links().stream()
+                .filter(link ->
+                        Layout.role(link.peer()) == Role.DEPOT && link.proxy().bytes(direction) > 0)
+                .collect(toMap(DialledLink::peer, link -> link.proxy().bytes(direction)));
+    }
+}
