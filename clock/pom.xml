@@ -9,6 +9,7 @@
 
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-base</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
   </dependencies>
 </project>

@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.LongArrayList;
 import tideline.clock.LongTable;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.record.Replaced;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
-import tideline.record.column.Longs;
 import tideline.record.column.NumberReader;
 import tideline.record.column.NumberSeries;
 
@@ -85,7 +85,7 @@ final class ReplacedColumns {
         for (int span = 0; span < ranges.size(); span++) {
             clockNumbers.raise(ranges.clock(span), span + 1L);
         }
-        Longs outsiders = new Longs(0);
+        LongArrayList outsiders = new LongArrayList();
         long[] clocks = new long[replacements.entries().length];
         long[] ticks = new long[clocks.length];
         long[] latestTicks = ticksBefore();
@@ -99,7 +99,7 @@ final class ReplacedColumns {
             }
         }
         packer.out.varLong(outsiders.size());
-        Arrays.stream(outsiders.toArray()).forEach(packer.out::fixedLong);
+        Arrays.stream(outsiders.toLongArray()).forEach(packer.out::fixedLong);
         packer.numbers(clocks);
         packer.numbers(ticks);
     }
@@ -136,9 +136,9 @@ final class ReplacedColumns {
         return firsts;
     }
 
-    private int placeOf(long clock, LongTable clockNumbers, Longs outsiders) {
+    private int placeOf(long clock, LongTable clockNumbers, LongArrayList outsiders) {
         if (clockNumbers.get(clock) == 0) {
-            outsiders.add(clock);
+            outsiders.addLong(clock);
             clockNumbers.raise(clock, (long) ranges.size() + outsiders.size());
         }
         return (int) clockNumbers.get(clock) - 1;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
+import org.agrona.collections.LongArrayList;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.LongTable;
@@ -11,7 +12,6 @@ import tideline.clock.TickRanges;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
 import tideline.record.column.FrequencyRanking;
-import tideline.record.column.Longs;
 import tideline.record.column.NumberReader;
 import tideline.record.column.NumberSeries;
 import tideline.record.column.RowOrigins;
@@ -87,8 +87,8 @@ final class RowTags {
     /** Numbers clocks as they appear, and puts them in order at the end. */
     static final class Builder {
         private final LongTable numbers;
-        private final Longs clocks = new Longs(4);
-        private final Longs firstTicks = new Longs(4);
+        private final LongArrayList clocks = new LongArrayList(4, LongArrayList.DEFAULT_NULL_VALUE);
+        private final LongArrayList firstTicks = new LongArrayList(4, LongArrayList.DEFAULT_NULL_VALUE);
         private final int[] counts;
         private final int[] placeOfRow;
         private int size;
@@ -103,16 +103,16 @@ final class RowTags {
             int place = (int) numbers.get(clock) - 1;
             if (place < 0) {
                 place = clocks.size();
-                clocks.add(clock);
-                firstTicks.add(tick);
+                clocks.addLong(clock);
+                firstTicks.addLong(tick);
                 numbers.raise(clock, clocks.size());
             }
-            MalformedException.unless(tick == firstTicks.get(place) + counts[place]++, "ticks are not consecutive");
+            MalformedException.unless(tick == firstTicks.getLong(place) + counts[place]++, "ticks are not consecutive");
             placeOfRow[size++] = place;
         }
 
         RowTags build(LongFunction<Clock> openingOf) {
-            long[] sorted = clocks.toArray();
+            long[] sorted = clocks.toLongArray();
             Arrays.sort(sorted);
             long[] firsts = new long[sorted.length];
             long[] lasts = new long[sorted.length];
@@ -120,13 +120,13 @@ final class RowTags {
             for (int span = 0; span < sorted.length; span++) {
                 int place = (int) numbers.get(sorted[span]) - 1;
                 spanOfPlace[place] = span;
-                firsts[span] = firstTicks.get(place);
+                firsts[span] = firstTicks.getLong(place);
                 lasts[span] = firsts[span] + counts[place] - 1;
             }
             List<Clock> openings = new ArrayList<>();
             for (int place = 0; place < sorted.length; place++) {
-                if (firstTicks.get(place) == 1) {
-                    openings.add(openingOf.apply(clocks.get(place)));
+                if (firstTicks.getLong(place) == 1) {
+                    openings.add(openingOf.apply(clocks.getLong(place)));
                 }
             }
             TickRanges ranges = new TickRanges(sorted, firsts, lasts, openings);

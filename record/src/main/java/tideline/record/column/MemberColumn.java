@@ -2,6 +2,7 @@ package tideline.record.column;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongArrayList;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 
@@ -56,7 +57,7 @@ final class MemberColumn extends TextColumn {
         }
         writer.packer.out.bool(splitter.opener == '{').varLong(labels).varLong(members);
         writer.packer.numbers(memberCounts);
-        writer.packer.numbers(splitter.labelOfMember.toArray());
+        writer.packer.numbers(splitter.labelOfMember.toLongArray());
         for (int label = 0; label < labels; label++) {
             writer.literal(writer.text, splitter.labels.entry(label));
             writer.packer.out.varLong(splitter.columns.get(label).size());
@@ -98,7 +99,7 @@ final class MemberColumn extends TextColumn {
         final byte[] text;
         final byte opener;
         final TextDictionary labels;
-        final Longs labelOfMember = new Longs(0);
+        final LongArrayList labelOfMember = new LongArrayList();
         final List<TextCells> columns = new ArrayList<>();
 
         Splitter(byte[] text, byte opener) {
@@ -130,7 +131,7 @@ final class MemberColumn extends TextColumn {
             if (number == columns.size()) {
                 columns.add(new TextCells(0));
             }
-            labelOfMember.add(number);
+            labelOfMember.addLong(number);
             columns.get(number).add(value, row);
         }
 

@@ -1,19 +1,20 @@
 package tideline.record.column;
 
 import java.util.concurrent.ThreadLocalRandom;
+import org.agrona.collections.LongArrayList;
 
 /** Numbers the distinct slices of one text, in order of first appearance. */
 final class TextDictionary {
     /** So that no client can choose ids that collide. The numbering, and so a block's bytes, do not depend on it. */
     private static final long SALT = ThreadLocalRandom.current().nextLong();
 
-    private final Longs entries;
+    private final LongArrayList entries;
 
     /** Open addressing. A slot is 0, or a hash above its entry's number plus one. */
     private long[] slots;
 
     TextDictionary(int expectedSize) {
-        this.entries = new Longs(expectedSize);
+        this.entries = new LongArrayList(expectedSize, LongArrayList.DEFAULT_NULL_VALUE);
         this.slots = new long[4 * Integer.highestOneBit(expectedSize + 1)];
     }
 
@@ -24,11 +25,11 @@ final class TextDictionary {
         int at = hash & mask;
         for (; slots[at] != 0; at = (at + 1) & mask) {
             int number = (int) slots[at] - 1;
-            if ((int) (slots[at] >>> 32) == hash && TextSlices.equal(text, entries.get(number), slice)) {
+            if ((int) (slots[at] >>> 32) == hash && TextSlices.equal(text, entries.getLong(number), slice)) {
                 return number;
             }
         }
-        entries.add(slice);
+        entries.addLong(slice);
         slots[at] = (long) hash << 32 | size();
         if (2 * size() > slots.length) {
             grow();
@@ -41,11 +42,11 @@ final class TextDictionary {
     }
 
     long entry(int number) {
-        return entries.get(number);
+        return entries.getLong(number);
     }
 
     long[] entries() {
-        return entries.toArray();
+        return entries.toLongArray();
     }
 
     private static int hash(byte[] text, long slice) {

@@ -1,5 +1,6 @@
 package tideline.record.column;
 
+import org.agrona.collections.LongArrayList;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 
@@ -44,7 +45,7 @@ final class WordColumn extends TextColumn {
     static boolean tryWrite(long[] values, TextWriter writer) {
         long totalLength = TextSlices.totalLength(values);
         TextDictionary vocabulary = new TextDictionary((int) Math.min(totalLength / 12, 4_000));
-        Longs words = new Longs((int) (totalLength / 7));
+        LongArrayList words = new LongArrayList((int) (totalLength / 7), LongArrayList.DEFAULT_NULL_VALUE);
         long[] wordCounts = new long[values.length];
         for (int i = 0; i < values.length; i++) {
             writer.fetchAhead(values, i);
@@ -53,7 +54,7 @@ final class WordColumn extends TextColumn {
             }
             wordCounts[i] = split(writer.text, values[i], vocabulary, words);
         }
-        long[] codes = words.toArray();
+        long[] codes = words.toLongArray();
         boolean fewRepeats = 4 * TextSlices.totalLength(vocabulary.entries()) > 3 * totalLength;
         if (fewRepeats
                 || comesInPhrases(codes, vocabulary.size())
@@ -137,12 +138,12 @@ final class WordColumn extends TextColumn {
     }
 
     /** Returns the number of words, of which any may be empty. */
-    private static int split(byte[] text, long string, TextDictionary vocabulary, Longs words) {
+    private static int split(byte[] text, long string, TextDictionary vocabulary, LongArrayList words) {
         int before = words.size();
         int last = TextSlices.end(string) - 1;
         for (int start = TextSlices.offset(string) + 1, end; start <= last; start = end + 1) {
             end = nextSpace(text, start, last);
-            words.add(vocabulary.add(text, TextSlices.of(start, end - start)));
+            words.addLong(vocabulary.add(text, TextSlices.of(start, end - start)));
         }
         return words.size() - before;
     }

@@ -1,15 +1,15 @@
 package tideline.record.page;
 
 import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.LongTable;
-import tideline.record.column.Longs;
 
 /** Gives each clock of a page a small number: first the {@link NumberedHeads}, and then the others, which the page lists. */
 final class PageClocks {
     private final NumberedHeads heads;
-    private final Longs others = new Longs(0);
+    private final LongArrayList others = new LongArrayList();
     private final LongTable otherNumbersFromOne = new LongTable(0);
 
     PageClocks(NumberedHeads heads) {
@@ -24,7 +24,7 @@ final class PageClocks {
 
     void writeTo(ByteWriter out) {
         out.varLong(others.size());
-        Arrays.stream(others.toArray()).forEach(out::fixedLong);
+        Arrays.stream(others.toLongArray()).forEach(out::fixedLong);
     }
 
     int size() {
@@ -37,14 +37,14 @@ final class PageClocks {
             return head;
         }
         if (otherNumbersFromOne.get(id) == 0) {
-            others.add(id);
+            others.addLong(id);
             otherNumbersFromOne.raise(id, size());
         }
         return (int) otherNumbersFromOne.get(id) - 1;
     }
 
     long id(int number) {
-        return isHead(number) ? heads.clocks[number] : others.get(number - heads.clocks.length);
+        return isHead(number) ? heads.clocks[number] : others.getLong(number - heads.clocks.length);
     }
 
     /** Whether the map itself says that this write is held, with no need of the lineage. */

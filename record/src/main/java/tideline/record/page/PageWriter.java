@@ -4,11 +4,11 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.column.ColumnWriter;
-import tideline.record.column.Longs;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.Tombstone;
@@ -27,9 +27,9 @@ public final class PageWriter {
     private final PageClocks clocks;
     private final RecentTags recentTags = new RecentTags();
     private final TagColumns[] tags;
-    private final Longs keys = new Longs(0);
-    private final Longs entryCounts = new Longs(0);
-    private final Longs shapeNumbers = new Longs(0);
+    private final LongArrayList keys = new LongArrayList();
+    private final LongArrayList entryCounts = new LongArrayList();
+    private final LongArrayList shapeNumbers = new LongArrayList();
     private final Map<EntryShape, Group> groups = new LinkedHashMap<>();
 
     /** Indexed by the size of the names, which tells most shapes apart without reading them. */
@@ -49,7 +49,7 @@ public final class PageWriter {
     }
 
     public void add(byte[] key, int keyOffset, int keySize, byte[] state, int stateOffset, int stateSize) {
-        keys.add(ColumnWriter.slice(text.size(), keySize));
+        keys.addLong(ColumnWriter.slice(text.size(), keySize));
         text.raw(key, keyOffset, keySize);
         recentTags.startRow();
         EntryScanner entry = new EntryScanner(state, stateOffset, stateSize);
@@ -58,7 +58,7 @@ public final class PageWriter {
             more = entry.isTombstone() ? addTombstones(entry) : addVersion(entry);
         }
         tombstones.drainTo(this::putTombstone);
-        entryCounts.add(count);
+        entryCounts.addLong(count);
         sizeBytes += Math.max(keySize + stateSize, LEAST_BYTES);
     }
 
@@ -74,10 +74,10 @@ public final class PageWriter {
             int rows = keys.size();
             out.plain().varLong(rows);
             out.origins(1, new int[rows], new long[0]);
-            out.texts(keys.toArray());
-            out.numbers(entryCounts.toArray());
+            out.texts(keys.toLongArray());
+            out.numbers(entryCounts.toLongArray());
             out.plain().list(groups.keySet(), EntryShape::writeTo);
-            out.numbers(shapeNumbers.toArray());
+            out.numbers(shapeNumbers.toLongArray());
             Arrays.stream(tags).forEach(part -> part.writeTo(out));
             values.writeTo(out, clocks.size());
         });
@@ -88,7 +88,7 @@ public final class PageWriter {
         int clock = clocks.numberOf(version.clock);
         tags[version.kind].putStamped(clock, version.tick, version.stamp);
         Group group = groupOf(version.kind, version.bytes, version.namesFrom, version.valuesFrom);
-        shapeNumbers.add(group.number());
+        shapeNumbers.addLong(group.number());
         int valuesFrom = text.size();
         text.raw(version.bytes, version.valuesFrom, version.end - version.valuesFrom);
         values.add(
@@ -124,7 +124,7 @@ public final class PageWriter {
     }
 
     private void putTombstone(TombstoneChains.Link tombstone) {
-        shapeNumbers.add(tombstone.shape);
+        shapeNumbers.addLong(tombstone.shape);
         tags[TagColumns.REMOVERS].put(tombstone.removerClock, tombstone.removerTick);
         tags[Tombstone.KIND].put(tombstone.clock, tombstone.tick);
     }

@@ -1,7 +1,7 @@
 package tideline.record.page;
 
 import java.util.Arrays;
-import tideline.record.column.Longs;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The tags that a page has mentioned lately, from which both of its ends predict the next. A writer tends to work
@@ -21,9 +21,9 @@ final class RecentTags {
     private long[] lastStamps = new long[1];
 
     /** The row's tags. */
-    private final Longs clocks = new Longs(0);
+    private final LongArrayList clocks = new LongArrayList();
 
-    private final Longs ticks = new Longs(0);
+    private final LongArrayList ticks = new LongArrayList();
 
     /** Where each clock's last tag lies in its row, which may be an earlier one. */
     private int[] lastPlaces = new int[1];
@@ -44,11 +44,11 @@ final class RecentTags {
     }
 
     int clockBack(int back) {
-        return (int) clocks.get(clocks.size() - 1 - back);
+        return (int) clocks.getLong(clocks.size() - 1 - back);
     }
 
     long tickBack(int back) {
-        return ticks.get(ticks.size() - 1 - back);
+        return ticks.getLong(ticks.size() - 1 - back);
     }
 
     /** Among the recent clocks, or -1. */
@@ -92,8 +92,8 @@ final class RecentTags {
 
     void noteInRow(int clock, long tick) {
         lastPlaces[clock] = clocks.size();
-        clocks.add(clock);
-        ticks.add(tick);
+        clocks.addLong(clock);
+        ticks.addLong(tick);
     }
 
     void noteStamp(int clock, long stamp) {

@@ -3,10 +3,10 @@ package tideline.record.page;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.LongArrayList;
 import tideline.base.bytes.ByteReader;
 import tideline.clock.Stamps;
 import tideline.record.column.ColumnWriter;
-import tideline.record.column.Longs;
 import tideline.record.entry.EntrySlice;
 
 /**
@@ -15,15 +15,15 @@ import tideline.record.entry.EntrySlice;
  */
 final class ValueColumns {
     /** @param versions which of the page's versions each value comes from */
-    record Column(Longs values, Longs versions) {}
+    record Column(LongArrayList values, LongArrayList versions) {}
 
-    private final Longs clocks = new Longs(0);
-    private final Longs millis = new Longs(0);
+    private final LongArrayList clocks = new LongArrayList();
+    private final LongArrayList millis = new LongArrayList();
     private final Map<EntrySlice, Column> byName = new LinkedHashMap<>();
 
     List<Column> columnsOf(EntryShape shape) {
         return shape.namesOfValues().stream()
-                .map(name -> byName.computeIfAbsent(name, _ -> new Column(new Longs(0), new Longs(0))))
+                .map(name -> byName.computeIfAbsent(name, _ -> new Column(new LongArrayList(), new LongArrayList())))
                 .toList();
     }
 
@@ -35,22 +35,22 @@ final class ValueColumns {
     void add(int clock, long stamp, List<Column> columns, ByteReader values) {
         for (Column column : columns) {
             int length = Math.max(0, (int) values.varLong() - 1);
-            column.values().add(ColumnWriter.slice(values.skip(length), length));
-            column.versions().add(clocks.size());
+            column.values().addLong(ColumnWriter.slice(values.skip(length), length));
+            column.versions().addLong(clocks.size());
         }
-        clocks.add(clock);
-        millis.add(Stamps.millis(stamp));
+        clocks.addLong(clock);
+        millis.addLong(Stamps.millis(stamp));
     }
 
     void writeTo(ColumnWriter out, int clockCount) {
-        out.origins(clockCount, narrow(clocks), millis.toArray());
-        byName.values().forEach(column -> out.texts(column.values().toArray(), narrow(column.versions())));
+        out.origins(clockCount, narrow(clocks), millis.toLongArray());
+        byName.values().forEach(column -> out.texts(column.values().toLongArray(), narrow(column.versions())));
     }
 
-    private static int[] narrow(Longs longs) {
+    private static int[] narrow(LongArrayList longs) {
         int[] ints = new int[longs.size()];
         for (int i = 0; i < ints.length; i++) {
-            ints[i] = (int) longs.get(i);
+            ints[i] = (int) longs.getLong(i);
         }
         return ints;
     }
