@@ -56,6 +56,11 @@ class BenchIT {
         assertEquals(3, report.path("handshakes").asInt());
     }
 
+    @Test
+    void aStubTrainFetchesTheOneWriteThatItLacks() throws IOException {
+        assertTrue(bench("verdicts", "--writes=6000", "--asks=50").has("one_old_write_read_mb"));
+    }
+
     private JsonNode bench(String... args) throws IOException {
         List<String> small = List.of("--assets=10000", "--rate=200", "--dir=" + dir);
         StringWriter out = new StringWriter();

@@ -35,11 +35,12 @@ import tideline.sync.wire.Message.Writes;
 public final class VerdictsBench extends Benchmark {
     private static final int MAPS = 60;
     private static final int DROPPED_MAPS = 10;
-    private static final int WARM_UP_ASKS = 2_000;
-    private static final int TIMED_ASKS = 5_000;
 
     @Option(names = "--writes", description = "The length of the log. Six hours are 648 million.")
     private long writes = 6_480_000;
+
+    @Option(names = "--asks", description = "How many verdicts are timed, after two fifths as many to warm up.")
+    private int asks = 5_000;
 
     private record Case(ClockMap held, Verdict.Kind due) {}
 
@@ -59,8 +60,8 @@ public final class VerdictsBench extends Benchmark {
                 StubTrain train = new StubTrain(testbed, "asker")) {
             train.link(depot, cases.getFirst().held());
             Progress.say("asking for verdicts");
-            ask(testbed, train, WARM_UP_ASKS);
-            Latencies latencies = ask(testbed, train, TIMED_ASKS);
+            ask(testbed, train, asks * 2 / 5);
+            Latencies latencies = ask(testbed, train, asks);
             latencies.reportTo(report.put("verdict_p50_ms", latencies.millisAt(50)), "verdict");
         }
         AgreementCheck.check(testbed, report);

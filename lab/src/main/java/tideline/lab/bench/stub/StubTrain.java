@@ -52,6 +52,7 @@ public final class StubTrain implements AutoCloseable {
     private final SocketNetwork network;
     private @Nullable Connection connection;
     private long stream;
+    private volatile boolean isFollowing;
 
     public StubTrain(Testbed testbed, String name) throws IOException {
         this.name = name;
@@ -88,6 +89,7 @@ public final class StubTrain implements AutoCloseable {
 
     /** Takes the depot's stream from here on. Each message is confirmed as it comes, and thrown away. */
     void follow(ClockMap held) throws IOException, InterruptedException {
+        isFollowing = true;
         send(new Ack(ask(held).stream(), 0));
     }
 
@@ -133,7 +135,7 @@ public final class StubTrain implements AutoCloseable {
         @Override
         public void onFrame(byte[] frame) {
             switch (codec.decode(frame)) {
-                case Writes writes -> send(new Ack(writes.stream(), ++messagesTaken));
+                case Writes writes when isFollowing -> send(new Ack(writes.stream(), ++messagesTaken));
                 case Message other -> inbox.add(other);
             }
         }
