@@ -1,0 +1,81 @@
+# The journal
+
+One page for each decision: the problem, the options with their figures, why one won, and what we guessed wrong. A page describes the code as it then was, and is not brought up to date.
+What older pages call a *removal* is now a tombstone.
+
+## The idea
+
+- [How a delta is found](resolving-deltas.md)
+- [Why "ahead" and "unknown" start a reverse delta](ahead-and-unknown.md)
+- [Clock lineage](clock-lineage.md)
+- [An empty disk against promise 3](empty-disk.md)
+- [Finding the start of a delta](log-index.md)
+- [The depot tree, and saying "current" down a chain](depot-tree.md)
+- [Agreeing on a version with a release that cannot](link-versions.md)
+
+## Records
+
+- [The merge rules](merge-rules.md)
+- [The cell layout: a row for each record](cell-layout.md)
+- [When every write is `keep`](all-keep.md)
+- [Conditional writes](conditional-writes.md)
+- [Records larger than memory](large-records.md)
+- [Reclaiming removals](reclaiming.md)
+
+## Bytes
+
+- [Rows against columns, block size, and repacking](rows-against-columns.md)
+- [Bytes for other shapes of record](bytes-of-other-shapes.md)
+- [Repacking sealed segments](repacking.md)
+
+## The speed of catch-up
+
+- [Applying writes: no memtable, and sorted runs from the source](applying-writes.md)
+- [What profiling a catch-up taught](profiling.md)
+- [Decoding and verifying blocks faster](decoding-blocks.md)
+- [A long backlog: from 4.5 to 9 million writes a second](long-backlogs.md)
+- [Looking for another quarter in the ten-minute catch-up](faster-catch-up.md)
+- [The clients of a train that is catching up](client-latency.md)
+- [What a live write costs](live-path.md)
+
+## Long gaps
+
+- [Snapshots at full size](snapshots.md). **Partly superseded** by [prepared snapshots](prepared-snapshots.md), wherever those can serve.
+- [Compacted transfers, and snapshots that survive interruption](compacted-transfers.md). **Partly superseded:** the depot now [decides when to compact](depot-link.md).
+- [Snapshots prepared ahead](prepared-snapshots.md)
+- [One scan for all the trains that were off for a weekend](sharing-scans.md)
+- [Measuring long gaps at full size](measuring-long-gaps.md)
+
+## Links and fleets
+
+- [Links that lose packets, and come and go](radio-links.md)
+- [What a depot pays for in a storm](storm.md). **Partly superseded:** its admission by slots gave way to [scheduling](depot-link.md).
+- [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](../docs/fleet.md).
+- [Scheduling a depot's link](depot-link.md)
+- [Trains that serve trains](neighbours.md)
+
+## Queries
+
+- [Queries and indexes](indexes.md). **Superseded** by the next, but for its decisions on order and sorting.
+- [An index that keeps its own merge state](index-merge-state.md)
+
+## The process
+
+- [The process: memory, collector and the path of a write](process.md). Its flags have since been [pruned](restructuring.md#the-jvms-flags).
+- [A busy train's memory](train-memory.md)
+- [Slow clients and long reads](slow-clients.md). **Partly superseded:** its separate budgets are now [one](budgets.md).
+- [Limits and budgets](budgets.md)
+- [Mending a damaged disk](mending.md)
+- [Finding rot](rot.md)
+- [Revoking a stolen train](revocation.md)
+- [Letting web pages in](browsers.md)
+- [The client, the page and the runbook](tools.md)
+- [Restructuring for a newcomer](restructuring.md)
+
+## Checking
+
+- [The simulator](simulator.md)
+- [The shipped store under seeded faults](store-simulation.md)
+- [Checking five promises from outside, for 2,400 replicas](checking-from-outside.md)
+- [The independent check](independent-check.md)
+- [Bugs, and what found them](bugs.md)
