@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tideline.base.ReleaseVersion;
 import tideline.base.disk.DiskFullException;
 import tideline.cli.data.BackupCommand;
 import tideline.cli.data.ConflictsCommand;
@@ -39,6 +41,7 @@ import tideline.server.text.Units;
 /** The {@code tideline} command. It exits with 0 on success, 1 on failure, and 2 if it was called wrongly. */
 @Command(
         name = "tideline",
+        versionProvider = TidelineCommand.Version.class,
         description = "A replicated database whose copies keep taking writes while they are cut off.",
         footer = {
             "  prepare    Makes the cache with which replicas start sooner and share memory.",
@@ -76,6 +79,16 @@ public final class TidelineCommand {
             scope = ScopeType.INHERIT,
             description = "Shows this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Shows the version of this release.")
+    boolean version;
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {ReleaseVersion.CURRENT};
+        }
+    }
 
     public static void main(String[] args) {
         System.exit(commandLine(args).execute(args));

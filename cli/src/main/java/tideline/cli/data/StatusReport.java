@@ -50,6 +50,9 @@ final class StatusReport {
                 "received",
                 traffic(status.path("received")) + ", compacted " + number(status.path("received"), "compacted")));
         lines.add(line("sent", traffic(status.path("sent"))));
+        if (status.hasNonNull("version")) {
+            lines.add(line("release", text(status, "version")));
+        }
         lines.add(line("log", log(status.path("log"))));
         if (number(status, "revoked_certificates") > 0) {
             lines.add(line("certificates", HumanText.count(number(status, "revoked_certificates")) + " revoked"));

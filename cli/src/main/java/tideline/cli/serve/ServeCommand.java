@@ -15,6 +15,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tideline.base.ReleaseVersion;
 import tideline.server.Config;
 import tideline.server.Server;
 import tideline.server.StartupException;
@@ -158,6 +159,7 @@ public final class ServeCommand implements Callable<Integer> {
         var supervisor = new Supervisor(config);
         Server server = supervisor.server();
         Logger log = LoggerFactory.getLogger(Server.class);
+        log.info("started Tideline {}", ReleaseVersion.CURRENT);
         Runtime runtime = Runtime.getRuntime();
         runtime.addShutdownHook(new Thread(() -> {
             log.info("stopping");

@@ -22,7 +22,7 @@ export function showStatus(status) {
   const links = status.links.filter((link) => link.up);
   document.title = `${status.name}: ${status.state}`;
   byId("name").textContent = status.name;
-  byId("role").textContent = status.role;
+  byId("role").textContent = `${status.role} · ${status.version}`;
   showSummary(tone, title, [meaning, asOf(status), source(status)].join(" "), warnings(status));
 
   showTransfer("receiving", "To receive", {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.base.ReleaseVersion;
 import tideline.server.http.Response;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
@@ -216,6 +217,12 @@ public final class Metrics {
     }
 
     private static void versions(ReplicaStatus status, Scrape out) {
+        out.gauges(
+                "release",
+                "1 for the release that it runs.",
+                "version",
+                Map.of(ReleaseVersion.CURRENT, 1),
+                each -> each);
         out.gauge("link_version", "The newest version of the protocol that it speaks.", status.linkVersion());
         out.gauge("min_peer_version", "The oldest that it serves.", status.minPeerVersion());
         Map<String, Integer> versions = new TreeMap<>();

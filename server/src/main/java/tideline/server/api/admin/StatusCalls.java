@@ -2,6 +2,7 @@ package tideline.server.api.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import tideline.base.ReleaseVersion;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.server.api.call.BlockingReplica;
@@ -19,6 +20,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
         Metrics.Vitals vitals = metrics.vitals();
         Response answer = JsonOutput.object(200, json -> {
             JsonOutput.writeMembers(json, status);
+            json.writeStringField("version", ReleaseVersion.CURRENT);
             json.writeStringField("network_warning", vitals.networkWarning());
             json.writeNumberField("revoked_certificates", vitals.revokedCertificates());
             json.writeStringField("security_warning", vitals.securityWarning());
