@@ -162,6 +162,11 @@ public final class Inbound implements CatchUpPermit.Holder {
         return phase instanceof Receiving(DeltaReceiver delta) ? delta.stalledMillis() : 0;
     }
 
+    /** Whether a delta is arriving faster than this replica can log it. */
+    public boolean isBusy() {
+        return phase instanceof Receiving(DeltaReceiver delta) && delta.isBusy();
+    }
+
     public boolean isTakingDelta() {
         return phase instanceof Receiving(DeltaReceiver _);
     }

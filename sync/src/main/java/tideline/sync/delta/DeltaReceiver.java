@@ -32,6 +32,9 @@ import tideline.sync.wire.Peer;
 public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private static final long STAMPS_AHEAD_MILLIS = 60_000;
 
+    /** A message that waits this long for the log waits behind others, and not just for an fsync. */
+    private static final long BUSY_MILLIS = 300;
+
     /** Verifying so little takes the loop less time than waking another thread would. */
     private static final int TINY_BYTES = 1 << 10;
 
@@ -91,7 +94,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private long sampledBytes;
 
     private long sampledWrites;
-    private int unloggedMessages;
+    /** When each message came that is not yet logged. */
+    private final Deque<Long> unloggedSinceMillis = new ArrayDeque<>();
+
     private long movedMillis;
     private boolean begun;
     private boolean closed;
@@ -119,7 +124,8 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     public void on(Writes writes) {
         begun = true;
-        movedMillis = unloggedMessages++ == 0 ? env.nowMillis() : movedMillis;
+        movedMillis = unloggedSinceMillis.isEmpty() ? env.nowMillis() : movedMillis;
+        unloggedSinceMillis.add(env.nowMillis());
         Arrival arrival = new Arrival(writes);
         window.received(arrival.sizeBytes);
         arrivals.add(arrival);
@@ -144,7 +150,11 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     /** For how long messages have been here without one of them reaching the log. */
     public long stalledMillis() {
-        return unloggedMessages == 0 ? 0 : env.nowMillis() - movedMillis;
+        return unloggedSinceMillis.isEmpty() ? 0 : env.nowMillis() - movedMillis;
+    }
+
+    public boolean isBusy() {
+        return unloggedSinceMillis.peek() instanceof Long since && env.nowMillis() - since >= BUSY_MILLIS;
     }
 
     public OptionalDouble coresWritesPerSecond() {
@@ -230,7 +240,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         switch (outcome) {
             case RemoteBatch.Rejected(var reason) -> peer.drop(reason);
             case RemoteBatch.Logged(var fresh, long duplicates, long logEnd) -> {
-                unloggedMessages--;
+                unloggedSinceMillis.remove();
                 movedMillis = env.nowMillis();
                 count(fresh, duplicates);
                 sampledBytes += arrival.sizeBytes;

@@ -20,7 +20,7 @@ final class ArrivalReports {
     private long arrivedHere;
     private long reported;
     private long nextReportMillis = Long.MIN_VALUE;
-    private long atPeer;
+    private Arrived atPeer = new Arrived(0, false);
 
     ArrivalReports(Environment env, Peer peer) {
         this.env = env;
@@ -28,7 +28,7 @@ final class ArrivalReports {
     }
 
     /** Only while there is a backlog, since a depot measures nothing else. */
-    void onBytes(int count) {
+    void onBytes(int count, boolean isBusy) {
         if (!peer.canTake(Arrived.class)) {
             return;
         }
@@ -36,15 +36,15 @@ final class ArrivalReports {
         if (env.nowMillis() >= nextReportMillis && arrivedHere - reported >= FEWEST_BYTES) {
             nextReportMillis = env.nowMillis() + INTERVAL_MILLIS;
             reported = arrivedHere;
-            peer.send(new Arrived(reported));
+            peer.send(new Arrived(reported, isBusy));
         }
     }
 
     void on(Arrived report) {
-        atPeer = Math.max(atPeer, report.bytes());
+        atPeer = report.bytes() >= atPeer.bytes() ? report : atPeer;
     }
 
-    long atPeer() {
+    Arrived atPeer() {
         return atPeer;
     }
 }

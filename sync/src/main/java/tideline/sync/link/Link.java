@@ -78,6 +78,9 @@ public final class Link implements Connection.Listener, Peer {
         /** Whether the peer is sending a backlog, and so wants to know how fast its bytes arrive. */
         boolean isTakingBacklog();
 
+        /** See {@link Arrived#isBusy}. */
+        boolean isBusy();
+
         /** See {@link Peer#followers}. */
         int followers();
     }
@@ -252,7 +255,7 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     @Override
-    public long arrivedBytes() {
+    public Arrived arrived() {
         return arrivals.atPeer();
     }
 
@@ -290,7 +293,7 @@ public final class Link implements Connection.Listener, Peer {
                 && !closed
                 && role() == Role.DEPOT
                 && up.handler().isTakingBacklog()) {
-            arrivals.onBytes(count);
+            arrivals.onBytes(count, up.handler().isBusy());
         }
     }
 

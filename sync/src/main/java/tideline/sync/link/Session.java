@@ -229,6 +229,11 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     }
 
     @Override
+    public boolean isBusy() {
+        return inbound.isBusy();
+    }
+
+    @Override
     public int followers() {
         return neighbouring.peerPlace() instanceof TreePlace place ? place.followers() : 0;
     }

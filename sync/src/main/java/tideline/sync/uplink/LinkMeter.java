@@ -17,6 +17,9 @@ final class LinkMeter {
     /** TCP shares a full link unevenly, but one that gets this many times less than its share has a limit of its own. */
     private static final double FAR_BELOW = 4;
 
+    /** If one in so many receivers is busy, the link is not full, and half as many again are let run. */
+    private static final int BUSY_ONE_IN = 3;
+
     /** A peer's own measure of its rate reaches back about this far. */
     private static final long DOUBT_MILLIS = 10_000;
 
@@ -36,6 +39,9 @@ final class LinkMeter {
     private long sentBytesPerSecond;
     private double urgentBytesPerSecond;
     private int urgentStreams;
+
+    /** How many should run, because too many of those that did were waiting for their receivers. Often none. */
+    private int roomForBusyPeers;
 
     /** These outlast a spell in which the depot itself is short of cores, and everything seems slow. */
     private double peakSentRate;
@@ -94,7 +100,7 @@ final class LinkMeter {
         boolean urgentFillsLink = urgentStreams >= URGENT_CROWD && urgentBytesPerSecond > backlogs.capacity();
         return urgentFillsLink
                 ? Math.min(backlogs.transfers(), Math.max(URGENT_CROWD, urgentStreams / URGENT_TO_A_BACKLOG))
-                : backlogs.transfers();
+                : Math.max(backlogs.transfers(), roomForBusyPeers);
     }
 
     /**
@@ -139,6 +145,10 @@ final class LinkMeter {
         }
         List<ScheduledBacklog> steady =
                 measured.stream().filter(ScheduledBacklog::ranWholePeriod).toList();
+        // Receivers that share their cores slow each other down just as a full link would, but then bytes wait for
+        // them.
+        long busy = steady.stream().filter(ScheduledBacklog::isLimitedByPeer).count();
+        roomForBusyPeers = BUSY_ONE_IN * busy >= steady.size() ? Math.ceilDiv(3 * steady.size(), 2) : 0;
         if (total > 0 && !steady.isEmpty()) {
             backlogs.add(new CapacityEstimator.Sample(total, squares / total));
         }

@@ -59,6 +59,11 @@ final class ScheduledBacklog {
         return sender.isUrgent();
     }
 
+    /** Whether its receiver, and not any link, is what limits it. */
+    boolean isLimitedByPeer() {
+        return !wasHeldBack && sender.peer().arrived().isBusy();
+    }
+
     boolean isRunning() {
         return running;
     }
@@ -150,7 +155,7 @@ final class ScheduledBacklog {
     }
 
     private long deliveredBytes() {
-        return sender.peer().canTake(Arrived.class) ? sender.peer().arrivedBytes() : sender.confirmedBytes();
+        return sender.peer().canTake(Arrived.class) ? sender.peer().arrived().bytes() : sender.confirmedBytes();
     }
 
     private void tell(boolean mayLookElsewhere) {

@@ -27,6 +27,9 @@ public final class UplinkScheduler {
     /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
     private static final long AGE_KEPT_MILLIS = 30_000;
 
+    /** A peer that is getting this many times what it says that its link can carry is wrong about its link. */
+    private static final double STALE_FACTOR = 2;
+
     private record Interrupted(long sinceMillis, long leftMillis) {}
 
     private final Environment env;
@@ -135,8 +138,16 @@ public final class UplinkScheduler {
      * @param measured in bytes a second, by the peer, which cannot tell its own link from a share of the depot's
      */
     public OptionalDouble ownLinkRate(Peer peer, double measured) {
-        boolean isUnknown = ranked.stream().anyMatch(each -> each.sender.peer().equals(peer) && !each.hasFreshRate());
-        return isUnknown ? OptionalDouble.empty() : OptionalDouble.of(link.ownRate(measured));
+        List<ScheduledBacklog> own =
+                ranked.stream().filter(each -> each.sender.peer().equals(peer)).toList();
+        if (!own.stream().allMatch(ScheduledBacklog::hasFreshRate)) {
+            return OptionalDouble.empty();
+        }
+        // The peer times only its waits. Once a crowd has gone it has few, and so goes on reporting its share of that
+        // time.
+        double delivered =
+                own.stream().mapToDouble(ScheduledBacklog::bytesPerSecond).sum();
+        return OptionalDouble.of(link.ownRate(delivered > STALE_FACTOR * measured ? delivered : measured));
     }
 
     public ReplicaStatus.Uplink describe() {

@@ -177,7 +177,7 @@ public final class Codec {
                 out.oneByte('p').varLong(m.stream()).varLong(m.place());
                 out.varLong(m.startsInMillis()).bool(m.mayLookElsewhere());
             }
-            case Arrived m -> out.oneByte('s').varLong(m.bytes());
+            case Arrived m -> out.oneByte('s').varLong(m.bytes()).bool(m.isBusy());
             case WaitWanted m -> {
                 m.newest().writeTo(out.oneByte('q'));
                 m.awaited().writeTo(out);
@@ -229,7 +229,7 @@ public final class Codec {
             case 'e' ->
                 new Estimate(count(in), readEnum(in, Estimate.Decision.values()), count(in), count(in), count(in));
             case 'p' -> new Queued(count(in), (int) in.upTo(Integer.MAX_VALUE), count(in), in.bool());
-            case 's' -> new Arrived(count(in));
+            case 's' -> new Arrived(count(in), in.bool());
             case 'q' -> new WaitWanted(bounded(ClockMap.readFrom(in)), bounded(ClockMap.readFrom(in)));
             case 'r' -> new WaitQuoted(count(in), in.bool());
             case 'f' -> new ReclaimedMap(bounded(ClockMap.readFrom(in)));

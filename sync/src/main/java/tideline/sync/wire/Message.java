@@ -208,9 +208,13 @@ public sealed interface Message {
     @Since(3)
     record HeldByDepots(ClockMap map) implements Message {}
 
-    /** How many bytes have reached the sender on this link while it had a backlog, whole messages or not. */
+    /**
+     * How many bytes have reached the sender on this link while it had a backlog, whole messages or not.
+     *
+     * @param isBusy whether they are coming faster than it can log them, so that no link is what holds it back
+     */
     @Since(3)
-    record Arrived(long bytes) implements Message {}
+    record Arrived(long bytes, boolean isBusy) implements Message {}
 
     /**
      * Asks, after the greetings and in place of a {@link MapAnnouncement}, how long a train with this map would wait.

@@ -28,8 +28,8 @@ public interface Peer {
 
     boolean isWritable();
 
-    /** How many bytes the peer last said had reached it on this link. See {@link Message.Arrived}. */
-    long arrivedBytes();
+    /** The peer's last word on how this link's bytes are reaching it. */
+    Message.Arrived arrived();
 
     /** How fast the link can bring bytes from the peer, however busy either end is. Empty while that is not known. */
     OptionalLong linkBytesPerSecond();
