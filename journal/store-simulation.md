@@ -77,9 +77,9 @@ Before the last round of aiming, 3 of about 900 seeds failed in the simulator's 
 - **An indexed query missed records** (seed 2, in its first minute with the indexes). A slice of a build killed every row in its range, including those that were dead already. The rule that guards merges against
   concurrent writes then took the new rows for stale copies.
 - **A salvaged write stayed unsent for good**, if the peer had it already and its copy came second. The log could then never be truncated past it.
-- **A train that was not current a minute after healing** (seed 444854240851, above; **not mended**). Links carried 20 KB a second. Its depot first spent 33 s on a snapshot of its own. The train's transfer then went on from an
+- **A train that was not current a minute after healing** (seed 444854240851, above). Links carried 20 KB a second. Its depot first spent 33 s on a snapshot of its own. The train's transfer then went on from an
   interrupted one, and so needed a second pass. But the first pass took 16 s, and tombstones were kept for only 15, so the transfer was rightly thrown away, and the next had not ended in time.
-  It needs a transfer that outlasts `--reclaim-after`, and is listed in [the limits](../docs/limits.md#the-store-and-snapshots). We have not loosened the check.
+  A depot now puts off reclaiming while it is sending a snapshot, by up to half of `--reclaim-after` or 30 s. The check was not loosened.
 
 It missed one of our own half-mends. Freeing the space of deleted blobs passed its unit test, but with real processes the store stayed at 307 MB, because a round of the blob compactor usually
 deletes the chunks before the sweeper comes. `DeletionCompactor` now counts both, and the same run falls to 116 MB. The simulation checks what is read, and not how much space is used.

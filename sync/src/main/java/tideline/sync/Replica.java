@@ -284,7 +284,7 @@ public final class Replica {
             snapshots.tick(committer.isDiskFull());
             installation.tick(permit.isTaken());
             salvager.tick(!stateTracker.awaitsDepot());
-            reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken());
+            reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             scrubber.tick(state(), links);
             settle();
             metadataSaver.saveIfDue();

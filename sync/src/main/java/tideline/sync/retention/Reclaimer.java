@@ -26,6 +26,8 @@ public final class Reclaimer {
     /** Of those that are old enough but held back. The oldest stays, since it will be the first to be let go. */
     private static final int MOST_OVERDUE = 4;
 
+    private static final long LEAST_GRACE_MILLIS = 30_000;
+
     /** The most running time that a crash can lose, which only puts reclaiming off by as much. */
     private static final long SAVE_INTERVAL_MILLIS = 5 * 60_000;
 
@@ -71,8 +73,11 @@ public final class Reclaimer {
         reclaimedByDepot = map;
     }
 
-    /** @param mayMove false while a transfer is staged, which has been rid only of the entries that were held at its start */
-    public void tick(boolean mayMove) {
+    /**
+     * @param mayMove false while a transfer is staged, which has been rid only of the entries that were held at its start
+     * @param isSendingSnapshot if this passed the map at which that transfer began, its receiver might have to start again
+     */
+    public void tick(boolean mayMove, boolean isSendingSnapshot) {
         if (!isOn()) {
             return;
         }
@@ -82,7 +87,8 @@ public final class Reclaimer {
             takeCheckpoint(runningMillis);
         }
         if (mayMove && !raising) {
-            due().reversed().stream()
+            long graceMillis = isSendingSnapshot ? Math.max(afterMillis / 2, LEAST_GRACE_MILLIS) : 0;
+            olderThan(afterMillis + graceMillis).reversed().stream()
                     .filter(each -> heldBackBy(each) == null)
                     .findFirst()
                     .ifPresent(this::raiseTo);
@@ -128,9 +134,13 @@ public final class Reclaimer {
     }
 
     private List<Checkpoint> due() {
+        return olderThan(afterMillis);
+    }
+
+    private List<Checkpoint> olderThan(long ageMillis) {
         long runningMillis = runningMillis();
         return checkpoints.pending().stream()
-                .filter(checkpoint -> runningMillis - checkpoint.takenMillis() >= afterMillis)
+                .filter(checkpoint -> runningMillis - checkpoint.takenMillis() >= ageMillis)
                 .toList();
     }
 

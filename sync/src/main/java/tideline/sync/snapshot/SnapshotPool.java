@@ -35,6 +35,7 @@ public final class SnapshotPool {
     /** The same for one that goes on costing something: old files that it pins, or the work of making it. */
     private static final long KEEP_COSTLY_MILLIS = 30_000;
 
+    private static final long BETWEEN_PASSES_MILLIS = 2_000;
     private static final int MOST_KEPT_IDLE = 2;
 
     /** A stream that needs a snapshot. */
@@ -101,6 +102,11 @@ public final class SnapshotPool {
     /** Whether there are none, so that they take no room on the disk. */
     public boolean isEmpty() {
         return snapshots.isEmpty();
+    }
+
+    /** Whether a peer is taking one, or is between two of one transfer. */
+    public boolean isInUse() {
+        return !snapshots.stream().allMatch(snapshot -> snapshot.isUnusedFor(BETWEEN_PASSES_MILLIS));
     }
 
     /** Whether a peer that the log can serve may be sent a snapshot instead. */

@@ -4,6 +4,7 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.ClockMap;
 import tideline.log.LogLimits;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -193,6 +195,27 @@ class ReclaimingTest extends Script {
         fleet.runUntil(() -> snapshotsInstalled() > 0);
 
         assertTrue(chunks[0] < 1.4 * RECORDS, chunks[0] + " chunks");
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void reclaimingWaitsForASnapshotThatIsBeingSentButNotForLong() {
+        fleet.reclaimAfter(4_000);
+        Machine source = addDepotWithWitness();
+        Machine slow = fleet.addTrain("slow", "depot-1");
+        fleet.converge();
+        fleet.clients().use(2_000, 1000);
+        keepWriting(source);
+        keepInTunnel(BEYOND_RETENTION.multipliedBy(3), slow);
+        fleet.network().setRoute(source, slow, NetworkRoute.slow(1));
+        runUntilReceived(slow, 2, Message.Chunk.class::isInstance);
+
+        ClockMap before = source.process().store().reclaimed();
+        fleet.runFor(ofSeconds(20));
+        assertEquals(before, source.process().store().reclaimed());
+        fleet.runFor(ofSeconds(15));
+        assertNotEquals(before, source.process().store().reclaimed());
+        assertEquals(0, snapshotsInstalled());
         finish();
     }
 
