@@ -62,8 +62,9 @@ Three faults were found after `62efa03`, and each now has a case in `DepotLinkTe
 
 For the last, we first doubted only backlogs that had been seen running beside a crowd. The new test still failed, and so we dropped the condition.
 
-**A fourth is still open.** With all three mends, a connected train came compacted in `shared-uplink-stated.rig`, "at 1.3 Mbit/s", which is just a 39th of its depot's link. That run's logs were not kept.
-Perhaps it was among the last to lag, and still reported its old share after the crowd had gone. If so, live streams need the last mend too.
+**A fourth took two tries.** With all three mends, a connected train came compacted in `shared-uplink-stated.rig`, "at 1.3 Mbit/s", which is just a 39th of its depot's link. We guessed that it was still reporting an old share, and had the depot
+prefer what it was really delivering. The next run did the same again, and this time we had its logs. The train was the last of 39 that had fallen behind together, and it really was still getting about that rate when the depot's ten seconds of doubt ran out.
+We do not know why it was. But its gap was made by load, so now a live stream is not compacted within five minutes of such a crowd.
 
 ## Moving to a depot that has nothing
 
@@ -79,7 +80,17 @@ Before, the uploads probably trickled in, with live writes between them. We have
 Lagging streams could be let through a few at a time, as backlogs are. We have not built that.
 
 **Uncapped depots queue trains.** In `storm-240.rig`, 21 of 70 trains were queued and moved, and the storm was slower than before. The machines were 68% busy, and when more transfers start on busy machines, each slows down just as it would on a full link.
-That is our guess at the cause. The next step is to run both commits on the same machines, and then to believe in a full link only if the trains report that they were waiting for bytes.
+
+To test that guess we ran three commits in turn on each of two sets of seven 6-core machines, in opposite orders. The scenario was `storm-240.rig` at a third of its size: 78 trains, of which 39 return within 30 s after 260 s out.
+In the third, a train says in each `Arrived` whether messages are waiting for its log. If a third of those that are being served say so, the link cannot be what holds them back, and the depot lets half as many again run.
+
+| seconds to current | first set, median | first set, worst | second set, median | second set, worst |
+|---|---|---|---|---|
+| `0424b4a`, with no scheduling | 4.1 | 7.8 | 5.4 | 12.8 |
+| `7765567`, as above | 6.7 | 15.9 | 5.6 | 14.0 |
+| that, with trains that say when they are busy (kept) | 4.5 | 11.8 | 5.7 | 9.0 |
+
+So the loss was real, and most of it is gone: the medians are 8% above the old ones, and the worst is once better and once worse. The capped rows have not been run again on real machines since this change.
 
 ### The yard
 

@@ -23,6 +23,9 @@ final class LinkMeter {
     /** A peer's own measure of its rate reaches back about this far. */
     private static final long DOUBT_MILLIS = 10_000;
 
+    /** One that fell behind with a crowd owes its gap to load, even once it is the last, and is not compacted for this long. */
+    private static final long STRAGGLING_MILLIS = 300_000;
+
     /** From one period to the next, which halves a peak in about half a minute. */
     private static final double PEAK_KEPT = 0.99;
 
@@ -107,9 +110,10 @@ final class LinkMeter {
      * How fast a backlog would go if it had the link to itself. Where that is in doubt, it errs high.
      *
      * @param measured the rate that it gets, in bytes a second
+     * @param wasLive whether it is a live stream that has fallen behind
      */
-    double ownRate(double measured) {
-        if (periodStartMillis < urgentCrowdUntilMillis) {
+    double ownRate(double measured, boolean wasLive) {
+        if (periodStartMillis < urgentCrowdUntilMillis + (wasLive ? STRAGGLING_MILLIS : 0)) {
             return Math.max(measured, peakSentRate);
         }
         boolean isInDoubt = periodStartMillis < crowdedUntilMillis || backlogs.isProbing();

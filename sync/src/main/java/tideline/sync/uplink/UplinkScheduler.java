@@ -27,9 +27,6 @@ public final class UplinkScheduler {
     /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
     private static final long AGE_KEPT_MILLIS = 30_000;
 
-    /** A peer that is getting this many times what it says that its link can carry is wrong about its link. */
-    private static final double STALE_FACTOR = 2;
-
     private record Interrupted(long sinceMillis, long leftMillis) {}
 
     private final Environment env;
@@ -143,11 +140,7 @@ public final class UplinkScheduler {
         if (!own.stream().allMatch(ScheduledBacklog::hasFreshRate)) {
             return OptionalDouble.empty();
         }
-        // The peer times only its waits. Once a crowd has gone it has few, and so goes on reporting its share of that
-        // time.
-        double delivered =
-                own.stream().mapToDouble(ScheduledBacklog::bytesPerSecond).sum();
-        return OptionalDouble.of(link.ownRate(delivered > STALE_FACTOR * measured ? delivered : measured));
+        return OptionalDouble.of(link.ownRate(measured, own.stream().anyMatch(ScheduledBacklog::isUrgent)));
     }
 
     public ReplicaStatus.Uplink describe() {

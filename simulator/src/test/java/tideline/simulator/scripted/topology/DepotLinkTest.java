@@ -202,6 +202,21 @@ class DepotLinkTest extends Script {
     }
 
     @RepeatedTest(1)
+    void theLastOfACrowdOfLaggingStreamsIsNotCompacted() {
+        storm = new Storm(fleet, Storm.TUNING);
+        trains = storm.addTrains(20, "depot-1");
+        fleet.converge();
+        Machine straggler = trains.getFirst();
+        storm.cap("depot-1", Storm.DEPOT_RATE);
+        fleet.network().setRoute(fleet.at("depot-1"), straggler, SLOW);
+
+        storm.miss(12);
+        runUntilCaughtUp(straggler);
+
+        assertEquals(0, straggler.status().received().compacted());
+    }
+
+    @RepeatedTest(1)
     void aDepotKeepsToTheRateThatItsOperatorStated() {
         leave(Storm.TUNING.withUplink(Storm.DEPOT_RATE * 1000), 10);
         SharedLink meter = storm.cap("depot-1", 100 * Storm.DEPOT_RATE);
