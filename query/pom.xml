@@ -12,6 +12,7 @@
     <dependency><groupId>tideline</groupId><artifactId>tideline-store</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
+    <dependency><groupId>com.google.re2j</groupId><artifactId>re2j</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
 </project>

@@ -20,24 +20,26 @@ const pick = (items) => items[below(items.length)];
 const some = (most, make) => Array.from({ length: below(most + 1) }, make);
 
 // mingo compares strings by UTF-16 and numbers as doubles, so the values are those on which that makes no difference.
-const scalar = () => pick([0, 1, 2, 3, -1, 2.5, 1e21, "", "a", "ab", "b", "é", "1", true, false, null]);
+const scalar = () => pick([0, 1, 2, 3, -1, 2.5, 1e21, "", "a", "ab", "b", "é", "A\nb", "1", true, false, null]);
 const fields = (names, make) => Object.fromEntries(names.filter(() => below(5) > 0).map((name) => [name, make(name)]));
 const body = () =>
   fields(["a", "b", "c", "tags", "site", "parts"], (name) => {
     if (name === "tags") return below(4) ? some(3, scalar) : scalar();
     if (name === "site") return below(4) ? fields(["x", "y"], scalar) : scalar();
-    return name === "parts" ? some(3, () => ({ n: scalar() })) : scalar();
+    return name === "parts" ? some(3, () => ({ n: scalar(), m: scalar() })) : scalar();
   });
 
 const SORTABLE = ["a", "b", "c", "site.x"];
-const PATHS = [...SORTABLE, "a", "b", "tags", "tags.0", "site", "site.y", "parts.n"];
+const PATHS = [...SORTABLE, "a", "b", "tags", "tags.0", "site", "site.y", "parts.n", "tags", "parts"];
 
 function condition(path) {
   // Left out, since mingo and MongoDB themselves differ on them: null as an inclusive bound, or through an array.
+  // As a strict bound it is refused.
   const operand = (operator) => {
     const value = scalar();
-    return value === null && (/gte|lte/.test(operator) || path === "parts.n") ? 1 : value;
+    return value === null && (/gt|lt/.test(operator) || path === "parts.n") ? 1 : value;
   };
+  if (below(3) === 0) return onTextOrArray(path, operand);
   const operator = pick(["", "", "$eq", "$ne", "$gt", "$gte", "$lt", "$lte", "$in", "$nin", "$exists", "range", "whole"]);
   if (operator === "") return operand(operator);
   if (operator === "range") return { $gte: operand("$gte"), $lt: operand("$lt") };
@@ -46,16 +48,25 @@ function condition(path) {
   return { [operator]: operator.endsWith("in") ? some(3, () => operand(operator)) : operand(operator) };
 }
 
+function onTextOrArray(path, operand) {
+  const compare = () => ((operator) => ({ [operator]: operand(operator) }))(pick(["$eq", "$ne", "$gt", "$lte"]));
+  const regex = () => ({ $regex: pick(["^a", "b$", "^b", "a.b", "É|1", "^$", "[^a]{2}"]), $options: pick(["", "i", "m", "is"]) });
+  const element = () => ({ $elemMatch: path === "parts" ? { n: compare(), ...pick([{}, { m: compare() }]) } : { ...compare(), ...compare() } });
+  const onArray = [element, () => ({ $size: below(4) }), () => ({ $all: some(2, path === "parts" ? element : () => operand("$all")) })];
+  const chosen = pick(path === "parts" ? onArray : path === "tags" ? [regex, compare, ...onArray] : [regex, compare])();
+  return below(3) === 0 ? { $not: chosen } : chosen;
+}
+
 function idCondition() {
   const id = () => (below(10) ? String(990 + below(420)) : scalar() ?? 1);
-  return pick([id(), { $in: some(9, id) }, { $ne: id() }, { $gt: id() }, { $lte: id() }, { $gte: id(), $lt: id() }]);
+  return pick([id(), { $in: some(9, id) }, { $ne: id() }, { $regex: "^11.[05]" }, { $gt: id() }, { $lte: id() }, { $gte: id(), $lt: id() }]);
 }
 
 function selector(depth) {
   const members = some(3, () => pick(PATHS)).map((path) => [path, condition(path)]);
   if (below(5) === 0) members.push(["_id", idCondition()]);
   if (depth < 2 && below(4) === 0) {
-    members.push([pick(["$and", "$or"]), [selector(depth + 1), ...some(2, () => selector(depth + 1))]]);
+    members.push([pick(["$and", "$or", "$nor"]), [selector(depth + 1), ...some(2, () => selector(depth + 1))]]);
   }
   return Object.fromEntries(members);
 }

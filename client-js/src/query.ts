@@ -5,6 +5,11 @@ type Schemas = components["schemas"];
 
 export type Index = Schemas["Index"];
 
+type ElementOf<Value> = unknown extends Value ? unknown : Value extends readonly (infer Element)[] ? Element : never;
+type ElementMatch<Element> =
+  | Operators<Element>
+  | (unknown extends Element ? Record<string, unknown> : Element extends object ? Selector<Element> : never);
+
 export interface Operators<Value> {
   $eq?: Value;
   $ne?: Value;
@@ -15,6 +20,15 @@ export interface Operators<Value> {
   $in?: Value[];
   $nin?: Value[];
   $exists?: boolean;
+  /** In RE2's syntax, which has no backreferences or lookaround. */
+  $regex?: string;
+  /** For `$regex`: any of `i`, `m` and `s`. */
+  $options?: string;
+  $all?: readonly (ElementOf<Value> | { $elemMatch: ElementMatch<ElementOf<Value>> })[];
+  $size?: number;
+  /** One element meets all of these. */
+  $elemMatch?: ElementMatch<ElementOf<Value>>;
+  $not?: Operators<Value>;
 }
 
 /** A field of the body, a dotted path into one, or the record's id. */
@@ -26,6 +40,7 @@ export type Selector<T> = { [Field in keyof T]?: T[Field] | Operators<T[Field]> 
   _id?: string | Operators<string>;
   $and?: Selector<T>[];
   $or?: Selector<T>[];
+  $nor?: Selector<T>[];
 };
 
 export interface Query<T> extends Pick<Schemas["Query"], "limit" | "bookmark"> {

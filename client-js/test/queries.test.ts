@@ -28,6 +28,16 @@ test("a query is paged by its bookmark, and counted", async () => {
   await assert.rejects(defects.count({ severity: { $near: 3 } }), { status: 400, message: /\$near/ });
 });
 
+test("patterns, arrays and negations are typed and understood", async () => {
+  const jobs = depot.client.collection<{ note: string; tags: string[]; parts: { name: string; n: number }[] }>("jobs");
+  await jobs.put("J1", { note: "Cracked rail", tags: ["rail", "weld"], parts: [{ name: "bolt", n: 4 }] });
+  await jobs.put("J2", { note: "Drain", tags: ["rail"], parts: [] });
+
+  assert.equal(await jobs.count({ note: { $regex: "^crack", $options: "i" }, tags: { $all: ["weld", "rail"] } }), 1);
+  assert.equal(await jobs.count({ parts: { $elemMatch: { name: "bolt", n: { $gt: 2 } } } }), 1);
+  assert.equal(await jobs.count({ $nor: [{ tags: { $not: { $size: 1 } } }] }), 1);
+});
+
 test("an index is defined, used and dropped", async () => {
   await defects.putIndex("by-line", ["line", "severity"]);
   while ((await depot.client.indexes())[0]?.state !== "ready") await setTimeout(20);

@@ -63,14 +63,19 @@ public final class Collation {
 
     /** The string that has this key. Null if it is no string's, or if the string has half of a surrogate pair. */
     static @Nullable String textOf(byte[] key) {
+        String text = readableTextOf(key);
+        ByteWriter again = new ByteWriter(key.length);
+        writeString(text, again);
+        return Arrays.equals(key, again.toBytes()) ? text : null;
+    }
+
+    /** The string that has this key, with U+FFFD in place of half a surrogate pair. */
+    static String readableTextOf(byte[] key) {
         ByteWriter utf8 = new ByteWriter(key.length);
         for (int at = 1; at < key.length - 2; at += key[at] == 0 ? 2 : 1) {
             utf8.oneByte(key[at]);
         }
-        String text = new String(utf8.toBytes(), UTF_8);
-        ByteWriter again = new ByteWriter(key.length);
-        writeString(text, again);
-        return Arrays.equals(key, again.toBytes()) ? text : null;
+        return new String(utf8.buffer(), 0, utf8.size(), UTF_8);
     }
 
     /** Where the scalar's key that starts here ends, or -1 if that is beyond the limit. */

@@ -8,6 +8,21 @@ public interface Document {
     /** See {@link FieldPath#valuesIn}. */
     List<JsonValue> at(FieldPath path);
 
+    /** Whether any value at the path passes the test, or any element of one that is an array. */
+    default boolean anyAt(FieldPath path, Predicate<JsonValue> test) {
+        for (JsonValue value : at(path)) {
+            if (test.test(value)
+                    || (value instanceof JsonValue.Array(var elements)
+                            && elements.stream().anyMatch(test))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Throws if the answer is no longer wanted. Only a document whose values may be large need look. */
+    default void requireWanted() {}
+
     /** Whether the test holds with one of the values that lost in a path's field put in place of the one shown. */
     default boolean anyConflictAt(FieldPath path, Predicate<Document> test) {
         return false;

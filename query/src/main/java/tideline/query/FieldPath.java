@@ -55,6 +55,16 @@ public record FieldPath(List<String> names) {
         return found;
     }
 
+    /** The values that it leads to from an element of an array. As in MongoDB, a nested array has only positions. */
+    List<JsonValue> valuesWithin(JsonValue element) {
+        if (element instanceof JsonValue.Array && !POSITION.matcher(field()).matches()) {
+            return List.of(JsonValue.MISSING);
+        }
+        List<JsonValue> found = new ArrayList<>();
+        follow(element, 0, found);
+        return found;
+    }
+
     @Override
     public String toString() {
         if (isId() || names.equals(List.of(ID))) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
+import tideline.query.SelectorParser.Scope;
 import tideline.record.Key;
 
 /**
@@ -19,6 +20,7 @@ import tideline.record.Key;
  * @param after where the page before ended
  * @param count whether only the number of matches is wanted
  * @param anyConflict whether the selector looks at conflicting values too
+ * @param regexSize of all the selector's patterns
  */
 public record Query(
         String collection,
@@ -28,7 +30,8 @@ public record Query(
         int limit,
         @Nullable Bookmark after,
         boolean count,
-        boolean anyConflict) {
+        boolean anyConflict,
+        int regexSize) {
 
     private static final List<String> MEMBERS =
             List.of("collection", "selector", "sort", "fields", "limit", "bookmark", "count", "conflicts");
@@ -37,6 +40,9 @@ public record Query(
 
     /** The most that a sort value can be. */
     private static final int MAX_FIELD_BYTES = 1 << 20;
+
+    /** Three characters can name a Unicode class, which compiles to a table of several kilobytes. */
+    private static final int BYTES_PER_REGEX_CHAR = 2 << 10;
 
     /**
      * A member that is null counts as left out.
@@ -58,26 +64,26 @@ public record Query(
         collection.require(Key.isCollection(collection.string()), "give a name that matches [a-z][a-z0-9_-]{0,63}.");
         Sort sort = new Sort(given.get("sort") instanceof InputNode node ? sortFields(node) : List.of());
         boolean anyConflict = given.get("conflicts") instanceof InputNode node && isAny(node);
-        var query = new Query(
+        var selectors = new SelectorParser();
+        return new Query(
                 collection.string(),
                 given.get("selector") instanceof InputNode node
-                        ? new SelectorParser(anyConflict).parse(node)
+                        ? selectors.parse(node, anyConflict ? Scope.ANY_CONFLICT : Scope.SHOWN_VALUES)
                         : new Selector.And(List.of()),
                 sort,
                 given.get("fields") instanceof InputNode node ? Projection.of(paths(node)) : null,
                 given.get("limit") instanceof InputNode node ? limit(node) : DEFAULT_LIMIT,
                 given.get("bookmark") instanceof InputNode node ? bookmark(node, sort) : null,
                 given.get("count") instanceof InputNode node && node.truth(),
-                anyConflict);
-        whole.requireWithin(Limit.QUERY_CONDITIONS, query.selector().paths().count());
-        return query;
+                anyConflict,
+                selectors.regexSize());
     }
 
     /** The most that its search keeps on the heap between one record and the next. */
     public long searchBytes() {
         long afterBytes =
                 after != null && after.isHashed() ? (long) sort.fields().size() * MAX_FIELD_BYTES : 0;
-        return count ? 0 : afterBytes + TopKeys.mostBytes(sort, limit);
+        return (long) regexSize * BYTES_PER_REGEX_CHAR + (count ? 0 : afterBytes + TopKeys.mostBytes(sort, limit));
     }
 
     /** The top-level fields that the selector and the sort look at. */

@@ -62,13 +62,31 @@ final class RecordDocument implements Document {
         for (Merged.Conflict conflict : record.conflicts()) {
             if (conflict.field().name().equals(path.field())) {
                 requireWanted.run();
-                List<JsonValue> values = path.valuesIn(conflict.field().json());
-                if (test.test(_ -> values)) {
+                if (test.test(new Conflicting(path.valuesIn(conflict.field().json()), this))) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    @Override
+    public void requireWanted() {
+        requireWanted.run();
+    }
+
+    /** What one conflicting value has at the path in question. */
+    private record Conflicting(List<JsonValue> values, Document whole) implements Document {
+        @Override
+        public List<JsonValue> at(FieldPath path) {
+            requireWanted();
+            return values;
+        }
+
+        @Override
+        public void requireWanted() {
+            whole.requireWanted();
+        }
     }
 
     private byte @Nullable [] jsonOf(String name) {

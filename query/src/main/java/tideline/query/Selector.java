@@ -2,7 +2,7 @@ package tideline.query;
 
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** A condition on a record's body, with MongoDB's meaning. */
@@ -45,7 +45,7 @@ public sealed interface Selector {
         }
     }
 
-    /** {@code $ne}, {@code $nin} and {@code "$exists":false}, which is why they match a missing field. */
+    /** {@code $not} and {@code $nor}, and also {@code $ne} and {@code $nin}, which is why they match a missing field. */
     record Not(Selector negated) implements Selector {
         @Override
         public boolean matches(Document document) {
@@ -71,29 +71,24 @@ public sealed interface Selector {
         }
     }
 
-    /** True if any value at the path passes the test, or any element of one that is an array. */
-    sealed interface FieldTest extends Selector {
+    /** A condition on the values at one path. */
+    sealed interface OnPath extends Selector {
         FieldPath path();
 
+        @Override
+        default Stream<FieldPath> paths() {
+            return Stream.of(path());
+        }
+    }
+
+    /** True if any value at the path passes the test, or any element of one that is an array. */
+    sealed interface FieldTest extends OnPath {
         /** @param key a {@link JsonValue#key} */
         boolean accepts(byte[] key);
 
         @Override
         default boolean matches(Document document) {
-            Predicate<JsonValue> passes = value -> accepts(value.key());
-            for (JsonValue value : document.at(path())) {
-                if (passes.test(value)
-                        || (value instanceof JsonValue.Array(var elements)
-                                && elements.stream().anyMatch(passes))) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        @Override
-        default Stream<FieldPath> paths() {
-            return Stream.of(path());
+            return document.anyAt(path(), value -> accepts(value.key()));
         }
     }
 
@@ -119,6 +114,63 @@ public sealed interface Selector {
             byte[] value = missingAsNull(key);
             int order = Collation.compare(value, bound);
             return value[0] == bound[0] && (order == 0 ? inclusive : (order > 0) == above);
+        }
+    }
+
+    /** {@code $regex}, which matches only strings. */
+    record Matches(FieldPath path, Regex regex) implements OnPath {
+        @Override
+        public boolean matches(Document document) {
+            return document.anyAt(
+                    path,
+                    value -> value instanceof JsonValue.Scalar(var key)
+                            && key[0] == Collation.STRING
+                            && regex.isFoundIn(Collation.readableTextOf(key), document::requireWanted));
+        }
+    }
+
+    /** {@code $all}, with at least one key. It takes one pass over an array, however many keys there are. */
+    record AllOf(FieldPath path, NavigableSet<byte[]> keys) implements OnPath {
+        @Override
+        public boolean matches(Document document) {
+            var found = new TreeSet<byte[]>(Collation::compare);
+            return document.anyAt(path, value -> {
+                byte[] key = missingAsNull(value.key());
+                return keys.contains(key) && found.add(key) && found.size() == keys.size();
+            });
+        }
+
+        /** The first adds nothing, but an index can look it up. */
+        @Override
+        public Stream<Selector> conjuncts() {
+            return Stream.of(new OneOf(path, keys.headSet(keys.getFirst(), true)), this);
+        }
+    }
+
+    record Size(FieldPath path, int size) implements OnPath {
+        @Override
+        public boolean matches(Document document) {
+            return document.at(path).stream()
+                    .anyMatch(value -> value instanceof JsonValue.Array(var elements) && elements.size() == size);
+        }
+    }
+
+    /** {@code $elemMatch}: one element meets all the conditions, which see it as an {@link ElementDocument}. */
+    record AnyElement(FieldPath path, Selector conditions) implements OnPath {
+        @Override
+        public boolean matches(Document document) {
+            return document.at(path).stream()
+                    .anyMatch(value -> value instanceof JsonValue.Array(var elements)
+                            && elements.stream()
+                                    .anyMatch(element -> conditions.matches(new ElementDocument(element, document))));
+        }
+    }
+
+    /** The value is an object or an array. */
+    record HasParts(FieldPath path) implements OnPath {
+        @Override
+        public boolean matches(Document document) {
+            return document.at(path).stream().anyMatch(value -> !(value instanceof JsonValue.Scalar));
         }
     }
 

@@ -35,6 +35,22 @@ class SelectorTest {
             'selector':{'tags.0':{'$in':['weld','rail']}}                 | a
             'selector':{'parts.n':{'$gt':5}}                              | b
             'selector':{'$or':[{'line':3},{'$and':[{'severity':'4'}]}]}   | bc
+            'selector':{'tags':{'$regex':'^W.L','$options':'is'}}         | a
+            'selector':{'severity':{'$regex':'4'}}                        | b
+            'selector':{'_id':{'$not':{'$regex':'[ac]'}}}                 | bd
+            'selector':{'parts.n':1,'parts.x':0}                          | b
+            'selector':{'parts':{'$elemMatch':{'n':1,'x':0}}}             | ``
+            'selector':{'parts':{'$elemMatch':{'n':7,'_id':null}}}        | b
+            'selector':{'tags':{'$elemMatch':{'$gt':'r','$lt':'s'}}}      | a
+            'selector':{'tags':{'$elemMatch':{'n':null}}}                 | ``
+            'selector':{'tags':{'$all':['weld','rail','weld']}}           | a
+            'selector':{'tags':{'$all':['weld','wire']}}                  | ``
+            'selector':{'tags':{'$all':[]}}                               | ``
+            'selector':{'line':{'$all':[3]}}                              | c
+            'selector':{'parts':{'$all':[{'$elemMatch':{'x':0}}]}}        | b
+            'selector':{'tags':{'$size':0}}                               | b
+            'selector':{'severity':{'$not':{'$gt':4}}}                    | ab
+            'selector':{'$nor':[{'line':3},{'tags':'rail'}]}              | bd
             """)
     void selectsAsDocumented(String members, String ids) {
         Query query = parse(members);
@@ -50,6 +66,12 @@ class SelectorTest {
             'selector':{'a':{'$in':3}}                 | At selector.a.$in:
             'selector':{'a':{'$gt':1,'b':2}}           | At selector.a.b:
             'selector':{'$not':{}}                     | At selector.$not:
+            'selector':{'a':{'$not':3}}                | At selector.a.$not:
+            'selector':{'a':{'$gt':null}}              | At selector.a.$gt: nothing is greater or less than null. Write
+            'selector':{'a':{'$regex':'(?=a)'}}        | At selector.a.$regex:
+            'selector':{'a':{'$options':'i'}}          | At selector.a:
+            'selector':{'a':{'$size':-1}}              | At selector.a.$size:
+            'selector':{'a':{'$all':[{'$gt':1}]}}      | At selector.a.$all[0]:
             'selector':{'$and':[]}                     | At selector.$and:
             'selector':{'a':1,'a':2}                   | At selector.a:
             'sort':[{'a':'up'}]                        | At sort[0].a:

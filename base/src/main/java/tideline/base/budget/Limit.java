@@ -27,6 +27,11 @@ public enum Limit {
     QUERY_VALUES(40_000, 400, "A query may hold %s JSON values. Split it."),
     QUERY_DEPTH(64, 400, "JSON in a query may be nested %s deep. Flatten it."),
     QUERY_CONDITIONS(256, 400, "A selector may have %s conditions. Use $in for a list of values."),
+    REGEX_SIZE(
+            2_000,
+            400,
+            "A selector's patterns may have a size of %s between them, with counted repeats written out."
+                    + " Shorten them, or repeat less."),
     PATH_PARTS(64, 400, "A field's path may have %s parts. Shorten it."),
     SORT_FIELDS(8, 400, "A query may sort by %s fields. Sort by fewer."),
     BOOKMARK_VALUE_BYTES(

@@ -20,7 +20,12 @@ public final class QueryCommand extends ReadCommand {
     @Parameters(index = "0", paramLabel = "COLLECTION")
     private String collection = "";
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "SELECTOR", description = "In JSON. Default: all.")
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "SELECTOR",
+            description = "In JSON, with $eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $exists, $regex, $all, $size,"
+                    + " $elemMatch, $not, $and, $or and $nor. Default: all.")
     private String selector = "{}";
 
     @Option(names = "--sort", paramLabel = "FIELD[:desc]", split = ",", description = "Default: by id.")

@@ -154,6 +154,9 @@ class IndexesTest {
                 String any = "\"conflicts\":\"any\",";
                 assertEquals(List.of(), ids(depot, dangerous));
                 assertEquals(List.of("1"), ids(depot, any + dangerous));
+                assertEquals(List.of(), ids(depot, any + "\"selector\":{\"$nor\":[{\"severity\":5}]}"));
+                assertEquals(List.of("1"), ids(depot, any + "\"selector\":{\"severity\":{\"$not\":{\"$lt\":5}}}"));
+                assertEquals(List.of("1"), ids(depot, any + "\"selector\":{\"status\":{\"$regex\":\"^fix\"}}"));
                 assertEquals(List.of(), ids(depot, any + "\"selector\":{\"severity\":{\"$gt\":1,\"$lt\":5}}"));
                 assertEquals(
                         List.of("1"), ids(depot, any + "\"selector\":{\"$and\":[{\"severity\":1},{\"severity\":5}]}"));

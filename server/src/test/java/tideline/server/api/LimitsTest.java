@@ -70,6 +70,12 @@ class LimitsTest {
                 Limit.QUERY_BYTES, query("\"selector\":{\"a\":{\"$in\":[" + list(30_000, i -> "10000000" + i) + "]}}"));
         assertRefused(Limit.QUERY_VALUES, query("\"selector\":{\"a\":{\"$in\":[" + list(40_000, _ -> "1") + "]}}"));
         assertRefused(Limit.QUERY_CONDITIONS, query("\"selector\":{\"$or\":[" + list(257, i -> "{\"a\":1}") + "]}"));
+        assertRefused(
+                Limit.QUERY_CONDITIONS,
+                query("\"selector\":{\"a\":{\"$elemMatch\":{\"$nor\":[" + list(256, _ -> "{}") + "]}}}"));
+        assertRefused(
+                Limit.REGEX_SIZE,
+                query("\"selector\":{" + list(3, i -> "\"" + i + "\":{\"$regex\":\"a{700}\"}") + "}"));
         assertRefused(Limit.QUERY_DEPTH, query("\"selector\":{\"a\":" + "[".repeat(64) + "]".repeat(64) + "}"));
         assertRefused(Limit.PATH_PARTS, query("\"fields\":[\"a" + ".a".repeat(64) + "\"]"));
         assertRefused(Limit.SORT_FIELDS, query("\"sort\":[" + list(9, i -> "\"f" + i + "\"") + "]"));

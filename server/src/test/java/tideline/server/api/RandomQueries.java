@@ -54,6 +54,10 @@ record RandomQueries(Random random) {
         String selector = paths.subList(0, conditions).stream()
                 .map(path -> "\"" + path + "\":" + condition(path.equals("_id") ? this::id : this::value))
                 .collect(joining(",", "{", "}"));
+        if (random.nextInt(5) == 0) {
+            selector =
+                    "{\"$and\":[%s],\"$nor\":[{\"%s\":%s}]}".formatted(selector, pick(PATHS), condition(this::value));
+        }
         int firstSorted = random.nextInt(conditions + 1);
         String direction = pick(List.of("asc", "desc"));
         String sort = paths.stream()
@@ -65,13 +69,35 @@ record RandomQueries(Random random) {
     }
 
     private String condition(Supplier<String> values) {
-        return switch (random.nextInt(8)) {
-            case 0 -> "{\"%s\":%s}".formatted(pick(List.of("$gt", "$gte", "$lt", "$lte", "$ne")), values.get());
-            case 1 -> "{\"$gte\":%s,\"$lt\":%s}".formatted(values.get(), values.get());
+        return switch (random.nextInt(11)) {
+            case 0 -> "{" + comparison(pick(List.of("$gt", "$gte", "$lt", "$lte", "$ne")), values) + "}";
+            case 1 -> "{" + comparison("$gte", values) + "," + comparison("$lt", values) + "}";
             case 2 -> "{\"%s\":[%s,%s]}".formatted(pick(List.of("$in", "$in", "$nin")), values.get(), values.get());
             case 3 -> random.nextBoolean() ? "{\"$exists\":" + random.nextBoolean() + "}" : values.get();
+            case 4, 5 -> onTextOrArray(values);
+            case 6 ->
+                "{\"$not\":%s}"
+                        .formatted(
+                                random.nextBoolean() ? onTextOrArray(values) : "{" + comparison("$gt", values) + "}");
             default -> values.get();
         };
+    }
+
+    /** Some of these turn on the end of a long string or array, which an index does not keep. */
+    private String onTextOrArray(Supplier<String> values) {
+        return switch (random.nextInt(5)) {
+            case 0 -> "{\"$regex\":\"%s\",\"$options\":\"i\"}".formatted(pick(List.of("^P", "x1$", "^x{200}$", "1")));
+            case 1 -> "{\"$size\":%s}".formatted(pick(List.of(0, 2, 3, 300)));
+            case 2 -> "{\"$all\":[%s,%s]}".formatted(values.get(), random.nextInt(4) == 0 ? "299" : values.get());
+            case 3 -> "{\"$elemMatch\":{%s}}".formatted(comparison(pick(List.of("$eq", "$gt", "$ne")), values));
+            default -> "{\"$elemMatch\":{\"x\":%s}}".formatted(values.get());
+        };
+    }
+
+    private static String comparison(String operator, Supplier<String> values) {
+        String value = values.get();
+        boolean isRefused = value.equals("null") && List.of("$gt", "$lt").contains(operator);
+        return "\"%s\":%s".formatted(isRefused ? operator + "e" : operator, value);
     }
 
     private String id() {

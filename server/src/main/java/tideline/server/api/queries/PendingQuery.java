@@ -1,6 +1,9 @@
 package tideline.server.api.queries;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
 import tideline.query.Query;
@@ -30,8 +33,14 @@ final class PendingQuery {
         this.text = text;
         this.request = request;
         this.scheduler = scheduler;
-        this.ifShort = text.length <= SHORT_BYTES ? Query.parse(text) : null;
+        this.ifShort = isShort(text) ? Query.parse(text) : null;
         this.heapBytes = inspect(Query::searchBytes) + (long) PARSED_BYTES_PER_BYTE * text.length;
+    }
+
+    /** A short pattern can be slow to compile, and large afterwards. An escape could spell its operator's name. */
+    private static boolean isShort(byte[] text) {
+        return text.length <= SHORT_BYTES
+                && Stream.of("$regex", "\\u").noneMatch(new String(text, ISO_8859_1)::contains);
     }
 
     /** For a reading, which the scheduler has admitted with its {@link #heapBytes}. */

@@ -48,6 +48,13 @@ class PendingQueryTest implements Handler {
     }
 
     @Test
+    void soIsAShortOneWithAPatternWhichIsChargedForItsTables() throws IOException {
+        prepare("\"count\":true,\"selector\":{\"a\":{\"$r\\u0065gex\":\"" + "\\\\pL".repeat(100) + "\"}}");
+        assertEquals(List.of(true, false), requestAndPlanAreVirtual);
+        assertTrue(heapBytes > 100 * 5_000, heapBytes + " bytes");
+    }
+
+    @Test
     void aShortQueryIsChargedForEverySortKeyThatItMayKeep() throws IOException {
         prepare("\"limit\":10000,\"sort\":[\"a\",\"b\",\"c\",\"d\",\"e\",\"f\",\"g\",\"h\"]");
         assertTrue(heapBytes > 10_000 * 8 * 256, heapBytes + " bytes");

@@ -1,0 +1,65 @@
+package tideline.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What fails here would otherwise never end, and could not be interrupted. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RegexTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(((a{1000}){1000}){1000}){1000}",
+                "(((a{1,1000}){1000,}){0,1000}){1000}",
+                "a{1000}\\Q\\E{1000}\\Q\\E{1000}\\Q\\E{1000}",
+                "a{1000}(?i){1000}(?i){1000}(?i){1000}"
+            })
+    void nestedRepeatsAreRefusedBeforeTheyAreWrittenOut(String pattern) {
+        String complaint =
+                assertThrows(BadQueryException.class, () -> regex(pattern)).getMessage();
+        assertTrue(complaint.contains("regex_size"), complaint);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(?i)\u1c80", "(?si:\\x{1c88})", "(?i)[a-\u2000]", "(?i)[\\x00-\\\u2014]"})
+    void lettersWhoseCaseTheLibraryCannotFoldAreRefused(String pattern) {
+        assertThrows(BadQueryException.class, () -> regex(pattern));
+    }
+
+    @Test
+    void everyOtherLetterIsFoundInEitherCase() {
+        IntStream.range(0, 0x20000)
+                .filter(letter -> Character.isLowerCase(letter) || Character.isUpperCase(letter))
+                .filter(letter -> letter < 0x1c80 || letter > 0x1c88)
+                .mapToObj(Character::toString)
+                .forEach(letter -> assertTrue(regex("(?i)" + letter).isFoundIn("\u1c80\u1c88" + letter, () -> {})));
+        assertTrue(regex("(?i)^ÉCLISSE-[а-я]$").isFoundIn("éclisse-Ж", () -> {}));
+    }
+
+    @Test
+    void everydayRepeatsAreAccepted() {
+        Regex uuid = regex("^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$");
+        assertTrue(uuid.isFoundIn("123e4567-e89b-12d3-a456-426614174000", () -> {}));
+    }
+
+    @Test
+    void aPatternThatWouldBacktrackForAgesIsMatchedInOnePassThatCanBeGivenUp() {
+        int[] checks = {0};
+        assertFalse(regex("(a+)+$").isFoundIn("a".repeat(256 * 100) + "!", () -> checks[0]++));
+        assertEquals(1, checks[0] / 100, checks[0] + " checks");
+    }
+
+    private static Regex regex(String pattern) {
+        byte[] json = ("{\"$regex\":\"" + pattern.replace("\\", "\\\\") + "\"}").getBytes(UTF_8);
+        return Regex.parse(InputNode.parse(json, "the test").members().getFirst(), null);
+    }
+}
