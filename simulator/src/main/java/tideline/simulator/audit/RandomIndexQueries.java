@@ -43,6 +43,9 @@ public record RandomIndexQueries(RandomGenerator random) {
                 .filter(field -> random.nextInt(CODE_FIELDS.contains(field) ? 2 : 5) == 0)
                 .map(field -> "\"%s\":%s".formatted(field, anyCondition(field)))
                 .collect(Collectors.joining(",", "{", "}"));
+        if (random.nextInt(6) == 0) {
+            selector = "{\"$and\":[%s],\"$nor\":[{\"y\":%s}]}".formatted(selector, anyCondition("y"));
+        }
         String sort = random.nextBoolean()
                 ? "[]"
                 : "[{\"%s\":\"%s\"}]".formatted(pick(List.of("x", "y", "a")), pick(List.of("asc", "desc")));
@@ -57,11 +60,15 @@ public record RandomIndexQueries(RandomGenerator random) {
 
     private String anyCondition(String field) {
         String value = field.equals("a") ? "\"%d\"".formatted(random.nextInt(10)) : pick(SCALARS.subList(0, 5));
-        return switch (random.nextInt(field.equals("a") ? 3 : 7)) {
+        return switch (random.nextInt(field.equals("a") ? 5 : 12)) {
             case 0 -> "{\"$gte\":%s}".formatted(value);
             case 1 -> "{\"$lt\":%s}".formatted(value);
             case 2 -> "{\"$exists\":true}";
-            case 3 -> "{\"$in\":[%s,%s]}".formatted(value, pick(SCALARS));
+            case 3 -> "{\"$not\":{\"$gte\":%s}}".formatted(value);
+            case 4 -> field.equals("a") ? "{\"$regex\":\"%d$\"}".formatted(random.nextInt(10)) : "{\"$size\":2}";
+            case 5 -> "{\"$in\":[%s,%s]}".formatted(value, pick(SCALARS));
+            case 6 -> "{\"$all\":[%s,%s]}".formatted(value, pick(SCALARS));
+            case 7 -> "{\"$elemMatch\":{\"$gte\":%s,\"$lt\":3}}".formatted(value);
             default -> pick(SCALARS);
         };
     }
