@@ -71,6 +71,12 @@ function selector(depth) {
   return Object.fromEntries(members);
 }
 
+/** MongoDB's manual defines `$all` as each equality in turn, so one value matches a scalar too. mingo wants an array. */
+const forMingo = (selector) =>
+  JSON.parse(JSON.stringify(selector), (_, value) =>
+    new Set(value?.$all).size === 1 && !value.$all[0]?.$elemMatch ? { $eq: value.$all[0] } : value,
+  );
+
 async function call(method, path, json) {
   const answer = await fetch(url + path, { method, body: json });
   if (!answer.ok) throw new Error(`${path} ${json}: ${await answer.text()}`);
@@ -115,7 +121,7 @@ try {
     const query = { selector: selector(0), sort: sort.map(([path, way]) => ({ [path]: way })), limit: pick([40, 1000]) };
     const steps = sort.flatMap(([path, way]) => [`has.${path}`, path].map((key) => [key, way === "asc" ? 1 : -1]));
     const order = Object.fromEntries(sort.some(([path]) => path === "_id") ? steps : [...steps, ["_id", 1]]);
-    const expected = new Query(query.selector).find(marked).sort(order).all().map((record) => record._id);
+    const expected = new Query(forMingo(query.selector)).find(marked).sort(order).all().map((record) => record._id);
     for (const collection of ["plain", "indexed"]) {
       const found = await allPages({ collection, ...query });
       const { count } = await call("POST", "/v1/query", JSON.stringify({ collection, ...query, count: true }));

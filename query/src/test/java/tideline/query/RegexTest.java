@@ -1,11 +1,11 @@
 package tideline.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,9 +53,17 @@ class RegexTest {
 
     @Test
     void aPatternThatWouldBacktrackForAgesIsMatchedInOnePassThatCanBeGivenUp() {
+        String text = "a".repeat(100_000) + "!";
+        assertFalse(regex("(a+)+$").isFoundIn(text, () -> {}));
+
         int[] checks = {0};
-        assertFalse(regex("(a+)+$").isFoundIn("a".repeat(256 * 100) + "!", () -> checks[0]++));
-        assertEquals(1, checks[0] / 100, checks[0] + " checks");
+        assertThrows(
+                CancellationException.class,
+                () -> regex("(a+)+$").isFoundIn(text, () -> {
+                    if (++checks[0] == 100) {
+                        throw new CancellationException();
+                    }
+                }));
     }
 
     private static Regex regex(String pattern) {
