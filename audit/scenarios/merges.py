@@ -81,9 +81,12 @@ class Editors:
         for number in self.random.sample(range(RECORDS), 30):
             read = replica.get(f"/v1/records/m/{number}")
             found = {"collection": "m", **read.json} if read.status == 200 else None
-            if found:  # The one field that exports leave out.
-                written = found.pop("written_at_millis") / 1000
-                self.trial.check("records", self.trial.fleet.history[0]["at"] <= written <= read.ended, f"written at {written}")
+            if found:  # What exports leave out.
+                winners = found.pop("winners", {})
+                self.trial.equal("records", sorted(winners), sorted(found["conflicts"]), "the fields that have winners")
+                for write in [found, *winners.values(), *(rival for rivals in found["conflicts"].values() for rival in rivals)]:
+                    written = write.pop("written_at_millis") / 1000
+                    self.trial.check("records", self.trial.fleet.history[0]["at"] <= written <= read.ended, f"written at {written}")
             self.trial.equal("records", found, shown.get(number), "GET")
         listed = [record["id"] for record in pages(replica, "/v1/conflicts?", 17)]
         self.trial.equal("paging", listed, [r["id"] for r in shown.values() if r["conflicts"]], "the list of conflicts")

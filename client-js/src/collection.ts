@@ -106,7 +106,8 @@ export class Collection<T extends object = Body> {
 
   /**
    * Reads a record and patches it with what `change` makes of it, again and again until no other client of this replica
-   * has written in between. Writes made on other replicas still merge as usual.
+   * has written in between. That holds for this replica only: if two replicas each add to the same field, one sum hides
+   * the other. For a counter, give each replica a field of its own, as docs/modelling.md shows.
    */
   async update(
     id: string,

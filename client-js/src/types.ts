@@ -12,9 +12,11 @@ export type BatchLine = Schemas["BatchLine"];
 export type LocatedRecord = Schemas["LocatedRecord"];
 
 /** Any field may be missing: an edit that was concurrent with a delete brings back only the fields that it set. */
-export interface Stored<T> extends Omit<Schemas["Record"], "body" | "conflicts"> {
+export interface Stored<T> extends Omit<Schemas["Record"], "body" | "conflicts" | "winners"> {
   body: Partial<T>;
-  conflicts: { [Field in keyof T]?: { value: T[Field]; tag: Tag }[] };
+  conflicts: { [Field in keyof T]?: { value: T[Field]; tag: Tag; written_at_millis: number }[] };
+  /** For each field that has conflicts, the write whose value is in the body. */
+  winners?: { [Field in keyof T]?: Schemas["Winners"][string] };
 }
 
 /** The fields to set. `null` removes one. */

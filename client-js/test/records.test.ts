@@ -74,6 +74,9 @@ test("edits made in a tunnel give a choice where they differ, and it is resolved
   );
   const record = (await defects.get("D1"))!;
   assert.deepEqual(choices(record), new Map([["severity", [3, 5]]]));
+  const [shown, lost] = [record.winners!.severity!, record.conflicts.severity![0]!];
+  assert.deepEqual([shown.tag, lost.tag], [record.tag, tag]);
+  assert.ok(0 < lost.written_at_millis && lost.written_at_millis <= shown.written_at_millis);
 
   assert.ok((await defects.resolve(record, "severity", 5, { waitFor: "peer", timeout: "60s" })).onPeer);
   const settled = (await train.client

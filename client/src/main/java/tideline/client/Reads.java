@@ -23,9 +23,18 @@ record Reads(Http http, Wait condition) {
             Json body,
             Tag tag,
             Map<String, List<Conflict>> conflicts,
+            @Nullable Map<String, Stored.Winner> winners,
             @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis) {
         <T> Stored<T> in(String asked, Class<T> type, @Nullable String etag) {
-            return new Stored<>(asked, id, body.as(type), tag, conflicts, writtenAtMillis, etag);
+            return new Stored<>(
+                    asked,
+                    id,
+                    body.as(type),
+                    tag,
+                    conflicts,
+                    winners == null ? Map.of() : winners,
+                    writtenAtMillis,
+                    etag);
         }
 
         Stored<Json> untyped() {

@@ -83,8 +83,9 @@ public final class Records<T> {
 
     /**
      * Patches a record with fields worked out from its body, and starts again if it has changed meanwhile. So no
-     * update by another client of this replica is lost; those made on other replicas merge as ever. Gives no tag if
-     * there is no such record.
+     * update by another client of this replica is lost. That holds for <em>this replica only</em>: if two replicas each
+     * add to the same field, one sum hides the other. For a counter, give each replica a field of its own, as
+     * docs/modelling.md shows. Gives no tag if there is no such record.
      */
     public Optional<Tag> update(String id, Function<T, Map<String, ?>> change) {
         for (Optional<Stored<T>> seen = get(id); seen.isPresent(); seen = get(id)) {

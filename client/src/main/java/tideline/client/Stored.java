@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag the newest write visible in it
  * @param conflicts by field, the values written concurrently with the one in the body
+ * @param winners for each field that has conflicts, the write whose value is in the body. An export does not say.
  * @param writtenAtMillis when the write that {@code tag} names was made. The records of an export do not say.
  * @param etag for {@link Edit#ifUnchanged}. Only a record that was read alone has one, and not those of a scan.
  */
@@ -21,12 +22,26 @@ public record Stored<T>(
         Tag tag,
         Map<String, List<Conflict>> conflicts,
 
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Winner> winners,
+
         @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
         Long writtenAtMillis,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String etag) {
-    /** A value that lost to the one in the body, and stays until a write resolves it. */
-    public record Conflict(Json value, Tag tag) {}
+    /**
+     * A value that lost to the one in the body, and stays until a write resolves it.
+     *
+     * @param writtenAtMillis null in an export
+     */
+    public record Conflict(
+            Json value,
+            Tag tag,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_at_millis") @Nullable
+            Long writtenAtMillis) {}
+
+    public record Winner(
+            Tag tag, @JsonProperty("written_at_millis") long writtenAtMillis) {}
 
     /** The tags that a write must name to settle this field. */
     public List<Tag> conflictTags(String field) {

@@ -13,5 +13,9 @@ import tideline.clock.Tag;
  * @param conflicts the concurrent values that lost to those in the body, in order of field and then of falling stamp
  */
 public record Merged(Key key, Tag tag, long stamp, List<Field> body, List<Conflict> conflicts) {
-    public record Conflict(Field field, Tag tag) {}
+    /**
+     * A value that lost, with the tag and stamp of its write and of the write whose value is shown in that field. Only
+     * the first two parts may go into an export, an ETag or any other hash, since older releases know no more.
+     */
+    public record Conflict(Field field, Tag tag, long stamp, Tag winnerTag, long winnerStamp) {}
 }

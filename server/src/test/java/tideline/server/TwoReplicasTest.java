@@ -72,6 +72,40 @@ class TwoReplicasTest {
     }
 
     @Test
+    void aConflictSaysWhoWroteEachValueAndWhenButAnExportDoesNot() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            JsonNode lost;
+            try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+                train.put(DEFECT, "{\"severity\":5}").expect(200);
+                lost = train.get(DEFECT).json();
+            }
+            Thread.sleep(2); // Only the wall clock can rank two writes that know nothing of each other.
+            depot.put(DEFECT, "{\"severity\":1}").expect(200);
+            JsonNode won = depot.get(DEFECT).json();
+            Thread.sleep(2);
+            String newest = depot.call("PATCH", DEFECT, "{\"km\":4}").tag();
+            try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+                JsonNode record =
+                        train.get(DEFECT + "?wait_for=current&timeout=60s").json();
+                String origin = "\"tag\":%s,\"written_at_millis\":%s";
+                assertEquals(
+                        "{\"severity\":[{\"value\":5,"
+                                + origin.formatted(lost.get("tag"), lost.get("written_at_millis")) + "}]}",
+                        record.get("conflicts").toString());
+                assertEquals(
+                        "{\"severity\":{" + origin.formatted(won.get("tag"), won.get("written_at_millis")) + "}}",
+                        record.get("winners").toString());
+                assertEquals(
+                        """
+                        {"collection":"defects","id":"D1","body":{"km":4,"severity":1},"tag":"%s",\
+                        "conflicts":{"severity":[{"value":5,"tag":%s}]}}
+                        """.formatted(newest, lost.get("tag")),
+                        train.get("/v1/export").text());
+            }
+        }
+    }
+
+    @Test
     void anIsolatedReplicaNeitherDialsNorListensAndKeepsWhatItHad() throws Exception {
         try (var fellow = TestServer.depot(dir, "depot-2")) {
             String saved;

@@ -67,7 +67,11 @@ final class Model {
         List<Merged.Conflict> conflicts = new ArrayList<>();
         for (List<Value> rivals : byField.values()) {
             body.add(rivals.getFirst().field());
-            rivals.stream().skip(1).forEach(loser -> conflicts.add(new Merged.Conflict(loser.field(), loser.tag())));
+            Event winner = events.get(rivals.getFirst().tag());
+            for (Value loser : rivals.subList(1, rivals.size())) {
+                long stamp = events.get(loser.tag()).stamp();
+                conflicts.add(new Merged.Conflict(loser.field(), loser.tag(), stamp, winner.tag(), winner.stamp()));
+            }
         }
         return values.isEmpty()
                 ? null

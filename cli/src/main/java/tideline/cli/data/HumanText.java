@@ -1,11 +1,15 @@
 package tideline.cli.data;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tideline.client.Json;
 import tideline.client.Stored;
+import tideline.client.Tag;
 
 /** Figures and records as people read them. */
 final class HumanText {
@@ -47,20 +51,29 @@ final class HumanText {
     }
 
     /**
-     * Each conflicting value on a line of its own, with the tag that resolves it. Two writers who chose the same value
-     * leave nothing for a person to decide, so that one is passed over.
+     * Who chose what, and when: each conflicting value on a line of its own, with the tag that resolves it, after the
+     * one that is shown. Two writers who chose the same value leave nothing to decide, so that one is passed over.
      */
     static String conflicts(Stored<Json> record) {
         Map<String, Json> shown =
                 record.conflicts().isEmpty() ? Map.of() : record.body().members();
         var lines = new StringBuilder();
         record.conflicts().forEach((field, values) -> {
-            for (Stored.Conflict conflict : values) {
-                if (!Objects.equals(conflict.value(), shown.get(field))) {
-                    lines.append("\n  conflict: %s = %s  (%s)".formatted(field, conflict.value(), conflict.tag()));
-                }
+            List<Stored.Conflict> rivals = values.stream()
+                    .filter(conflict -> !Objects.equals(conflict.value(), shown.get(field)))
+                    .toList();
+            if (!rivals.isEmpty() && record.winners().get(field) instanceof Stored.Winner(Tag tag, long millis)) {
+                lines.append("\n  shown:    %s = %s  (%s)".formatted(field, shown.get(field), origin(tag, millis)));
+            }
+            for (Stored.Conflict rival : rivals) {
+                lines.append("\n  conflict: %s = %s  (%s)"
+                        .formatted(field, rival.value(), origin(rival.tag(), rival.writtenAtMillis())));
             }
         });
         return lines.toString();
+    }
+
+    private static String origin(Tag tag, @Nullable Long millis) {
+        return millis == null ? tag.toString() : tag + " at " + Instant.ofEpochMilli(millis);
     }
 }

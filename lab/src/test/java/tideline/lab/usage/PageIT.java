@@ -63,6 +63,8 @@ class PageIT {
 
         browser.open(fleet.depotUrl() + "/#conflicts");
         browser.awaitText("#record .choice.busy", "12345678901234567890.10");
+        browser.awaitText("#record .choice.busy", "Written meanwhile on train-1, ");
+        browser.awaitText("#record .choice.idle", "Written on depot-1, ");
         browser.awaitText("#record h2", id);
         assertEquals(0, browser.count("main img"));
         assertEquals(1, browser.count("#record-list li"), "the same value from two writers is nothing to resolve");

@@ -5,12 +5,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -23,18 +22,22 @@ final class StreamedValues<T> implements Iterator<T> {
     /** The reader holds this much for as long as it has the record, where a sweep holds its window only in passing. */
     private static final long MAX_REMEMBERED_BYTES = 1 << 20;
 
+    private interface Element<T> {
+        /** @param winner the version whose value is shown in that field */
+        T of(Field field, RecordVersion version, RecordVersion winner);
+    }
+
     private final Supplier<@Nullable FieldEntries> fields;
     private final UnaryOperator<List<StoredCell>> choice;
-    private final BiFunction<Field, Tag, T> element;
+    private final Element<T> element;
     private final Queue<StoredCell> chosen = new ArrayDeque<>();
     private String name = "";
+    private @Nullable RecordVersion winner;
     private @Nullable SourceReader lastReader;
 
     /** @param choice picks among a field's values, which come highest stamp first */
     private StreamedValues(
-            Supplier<@Nullable FieldEntries> fields,
-            UnaryOperator<List<StoredCell>> choice,
-            BiFunction<Field, Tag, T> element) {
+            Supplier<@Nullable FieldEntries> fields, UnaryOperator<List<StoredCell>> choice, Element<T> element) {
         this.fields = fields;
         this.choice = choice;
         this.element = element;
@@ -80,11 +83,15 @@ final class StreamedValues<T> implements Iterator<T> {
     }
 
     private static Iterator<Field> body(Supplier<@Nullable FieldEntries> fields) {
-        return new StreamedValues<>(fields, values -> values.subList(0, 1), (field, _) -> field);
+        return new StreamedValues<>(fields, values -> values.subList(0, 1), (field, _, _) -> field);
     }
 
     private static Iterator<Conflict> conflicts(Supplier<@Nullable FieldEntries> fields) {
-        return new StreamedValues<>(fields, values -> values.subList(1, values.size()), Conflict::new);
+        return new StreamedValues<>(
+                fields,
+                values -> values.subList(1, values.size()),
+                (field, loser, winner) ->
+                        new Conflict(field, loser.tag(), loser.stamp(), winner.tag(), winner.stamp()));
     }
 
     @Override
@@ -94,6 +101,7 @@ final class StreamedValues<T> implements Iterator<T> {
             if (!values.isEmpty()) {
                 chosen.addAll(choice.apply(values));
                 name = field.name().text();
+                winner = values.getFirst().head();
             }
         }
         return !chosen.isEmpty();
@@ -105,7 +113,7 @@ final class StreamedValues<T> implements Iterator<T> {
             throw new NoSuchElementException();
         }
         StoredCell cell = chosen.remove();
-        return element.apply(new Field(name, valueOf(cell)), cell.head().tag());
+        return element.of(new Field(name, valueOf(cell)), cell.head(), Objects.requireNonNull(winner));
     }
 
     private byte[] valueOf(StoredCell cell) {

@@ -9,7 +9,6 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.LongTable;
-import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -74,7 +73,6 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         FieldNumbers fields = new FieldNumbers();
         List<@Nullable Shown> shown = new ArrayList<>();
         for (RecordVersion version : survivors()) {
-            Tag tag = version.tag();
             EntrySlice values = version.values();
             int from = values.from();
             for (int field : fields.numbersOf(version.names())) {
@@ -88,17 +86,24 @@ public record RecordState(byte[] bytes) implements StoredRecord {
                     continue;
                 }
                 if (shown.get(field) instanceof Shown winner) {
-                    winner.losers().add(new Conflict(new Field(winner.field().name(), value.content()), tag));
+                    winner.addLoser(value.content(), version);
                 } else {
                     shown.set(
-                            field, new Shown(new Field(fields.name(field).text(), value.content()), new ArrayList<>()));
+                            field,
+                            new Shown(
+                                    new Field(fields.name(field).text(), value.content()), version, new ArrayList<>()));
                 }
             }
         }
         return newest == null ? null : merged(key, newest, shown);
     }
 
-    private record Shown(Field field, List<Conflict> losers) {}
+    private record Shown(Field field, RecordVersion version, List<Conflict> losers) {
+        void addLoser(byte[] json, RecordVersion loser) {
+            losers.add(new Conflict(
+                    new Field(field.name(), json), loser.tag(), loser.stamp(), version.tag(), version.stamp()));
+        }
+    }
 
     private static Merged merged(Key key, RecordVersion newest, List<@Nullable Shown> byNumber) {
         List<Shown> shown = new ArrayList<>(byNumber.size());

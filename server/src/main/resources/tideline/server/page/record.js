@@ -31,7 +31,7 @@ export function showRecord(record, afterResolving) {
       .then(afterResolving, (error) => (problem.textContent = error.message));
   };
   const field = ([name, value]) => {
-    const content = conflicts.has(name) ? choices(value, conflicts.get(name), (chosen) => choose(name, chosen)) : [shown(value)];
+    const content = conflicts.has(name) ? choices(value, record.winners[name], conflicts.get(name), (chosen) => choose(name, chosen)) : [shown(value)];
     return element("div", { className: "field" }, element("dt", {}, name), element("dd", {}, ...content));
   };
 
@@ -48,22 +48,24 @@ export function showRecord(record, afterResolving) {
   );
 }
 
-function choices(value, conflicts, choose) {
-  const choice = (tone, candidate, origin) =>
+function choices(value, winner, conflicts, choose) {
+  const choice = (tone, candidate, caption) =>
     element(
       "div",
       { className: `choice ${tone}` },
       shown(candidate),
-      element("small", { className: "quiet" }, origin),
+      element("small", { className: "quiet" }, caption),
       element("button", { onclick: () => choose(candidate) }, "Keep this"),
     );
   return [
-    choice("idle", value, "Shown to readers"),
-    ...rivalsOf(value, conflicts).map((conflict) => choice("busy", conflict.value, `Written meanwhile on ${conflict.tag.split(":")[0]}`)),
+    choice("idle", value, `Shown to readers. Written ${origin(winner)}`),
+    ...rivalsOf(value, conflicts).map((conflict) => choice("busy", conflict.value, `Written meanwhile ${origin(conflict)}`)),
   ];
 }
 
 // Records are read with their numbers kept as text.
 const writtenAt = (record) => new Date(Number(JSON.stringify(record.written_at_millis))).toLocaleString();
+
+const origin = (write) => `on ${write.tag.split(":")[0]}, ${writtenAt(write)}`;
 
 const shown = (value) => element("pre", {}, JSON.stringify(value, null, 2));

@@ -29,6 +29,7 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
 
     private static final SerializableString VALUE = new SerializedString("value");
     private static final SerializableString TAG = new SerializedString("tag");
+    private static final SerializableString WRITTEN_AT = new SerializedString("written_at_millis");
 
     /** For answers whose path already names the collection. */
     public void write(Merged record) throws IOException {
@@ -48,20 +49,23 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
     public void writeForExport(Merged record) throws IOException {
         json.writeStartObject();
         json.writeStringField("collection", record.key().collection());
-        writeContent(record);
+        writeContent(record, false);
         json.writeEndObject();
     }
 
     public void writeMembers(Merged record) throws IOException {
-        writeContent(record);
-        json.writeNumberField("written_at_millis", Stamps.millis(record.stamp()));
+        writeContent(record, true);
+        writeTime(record.stamp());
+        if (!record.conflicts().isEmpty()) {
+            writeWinners(record.conflicts());
+        }
     }
 
-    private void writeContent(Merged record) throws IOException {
+    private void writeContent(Merged record, boolean withTimes) throws IOException {
         json.writeStringField("id", record.key().id());
         writeBody(record.body());
         json.writeStringField("tag", lineage.format(record.tag()));
-        writeConflicts(record.conflicts());
+        writeConflicts(record.conflicts(), withTimes);
     }
 
     /** In the form of a batch's line, with the tag added. */
@@ -89,7 +93,7 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
         json.writeEndObject();
     }
 
-    private void writeConflicts(List<Merged.Conflict> conflicts) throws IOException {
+    private void writeConflicts(List<Merged.Conflict> conflicts, boolean withTimes) throws IOException {
         json.writeObjectFieldStart("conflicts");
         String name = null;
         for (Merged.Conflict conflict : conflicts) {
@@ -108,12 +112,35 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
             writeValue(part);
             json.writeFieldName(TAG);
             json.writeString(lineage.format(conflict.tag()));
+            if (withTimes) {
+                writeTime(conflict.stamp());
+            }
             json.writeEndObject();
         }
         if (name != null) {
             json.writeEndArray();
         }
         json.writeEndObject();
+    }
+
+    private void writeWinners(List<Merged.Conflict> conflicts) throws IOException {
+        json.writeObjectFieldStart("winners");
+        String name = null;
+        for (Merged.Conflict conflict : conflicts) {
+            if (!conflict.field().name().equals(name) && shown.apply(conflict.field()) != null) {
+                name = conflict.field().name();
+                json.writeObjectFieldStart(name);
+                json.writeStringField("tag", lineage.format(conflict.winnerTag()));
+                writeTime(conflict.winnerStamp());
+                json.writeEndObject();
+            }
+        }
+        json.writeEndObject();
+    }
+
+    private void writeTime(long stamp) throws IOException {
+        json.writeFieldName(WRITTEN_AT);
+        json.writeNumber(Stamps.millis(stamp));
     }
 
     private void writeValue(Field field) throws IOException {
