@@ -41,6 +41,10 @@ public final class SmallFleet implements AutoCloseable {
         return depotClient;
     }
 
+    public Api depotApi() {
+        return depot.api();
+    }
+
     public String depotUrl() {
         return depot.api().url();
     }

@@ -3,6 +3,7 @@ package tideline.server.api.records;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -43,6 +44,9 @@ public final class RecordWrites {
         List<Tag> resolves = call.resolves();
         Precondition precondition = call.precondition();
         List<Field> fields = op == Op.DELETE ? List.of() : BodyParser.forOp(op, fields(call));
+        if (op == Op.PATCH) {
+            refuseNestedMergePatch(fields, call);
+        }
         return one(new Edit(op, merge, key, fields, resolves, precondition), call);
     }
 
@@ -77,6 +81,18 @@ public final class RecordWrites {
     private static List<Field> fields(Call call) throws IOException {
         byte[] body = call.request().body(BodyParser.MAX_BODY_BYTES, BodyParser.BODY_TOO_LARGE);
         return BodyParser.onlyObject(new JsonInput(body), BodyParser::fields);
+    }
+
+    /** RFC 7396 merges objects at every depth, and a patch here replaces a field whole. They agree on all else. */
+    private static void refuseNestedMergePatch(List<Field> fields, Call call) {
+        if (call.request().header("Content-Type") instanceof String type
+                && type.toLowerCase(Locale.ROOT).startsWith("application/merge-patch+json")
+                && fields.stream().anyMatch(field -> field.json() instanceof byte[] json && json[0] == '{')) {
+            throw new Problem(
+                    415,
+                    "A patch replaces a nested object whole, where application/merge-patch+json would merge into it."
+                            + " Send the whole object as application/json, or make its members fields of the record.");
+        }
     }
 
     private List<Tag> save(List<Edit> edits, Call call) throws IOException {

@@ -34,6 +34,17 @@ class RecordsTest {
     }
 
     @Test
+    void aMergePatchIsRefusedWhereItWouldNotBeMergedAsItsTypeSays() throws Exception {
+        String path = "/v1/records/nested/1";
+        String[] type = {"Content-Type", "application/merge-patch+json; charset=utf-8"};
+        depot.put(path, "{\"site\":{\"km\":1,\"side\":\"up\"}}").expect(200);
+
+        depot.call("PATCH", path, "{\"site\": {\"km\":2}}", type).expect(415);
+        depot.call("PATCH", path, "{\"parts\":[{}],\"gone\":null}", type).expect(200);
+        assertEquals("up", depot.get(path).json().at("/body/site/side").asText());
+    }
+
+    @Test
     void putReplacesPatchEditsAndDeleteRemoves() throws Exception {
         String path = "/v1/records/life/1";
         depot.put(path, "{\"old\":0}").expect(200);
