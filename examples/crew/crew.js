@@ -1,85 +1,162 @@
 // A line's open defects. Every read and write goes to the replica on this train, so a tunnel changes nothing here.
 
-import { call, watch } from "./replica.js";
+import { completed, dangerOf, disputesOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
+import { call, send, watch } from "./replica.js";
 
 const COLLECTION = "line-defects";
 const MOST_SHOWN = 50;
+const DANGEROUS = 4;
 const POLL_MILLIS = 1000;
+const PROBLEM_MILLIS = 5000;
 
 const byId = (id) => document.getElementById(id);
 const fromTemplate = (id) => byId(id).content.firstElementChild.cloneNode(true);
 const form = byId("log");
 
+const line = () => Number(byId("line").value);
+const nameOf = (record) => record.body.note ?? "A defect with no description";
+const labelOf = (severity) => form.severity.options[severity - 1]?.text ?? severity;
+const writerOf = (write) => write.tag.split(":")[0];
+const timeOf = (write) =>
+  new Date(write.written_at_millis).toLocaleString([], {
+    day: "numeric",
+    month: "short",
+    hour: "numeric",
+    minute: "2-digit",
+  });
+
+/** A defect is open if any crew says so, whichever value the record shows. */
+const openDefects = (conditions) => ({
+  collection: COLLECTION,
+  selector: { line: line(), status: "open", ...conditions },
+  conflicts: "any",
+});
+
 let stopWatching = () => {};
-let conflictsShown;
+let newest;
+let dangerous = [];
+let disputed = [];
+let problemUntil = 0;
 
 function watchLine() {
   stopWatching();
-  const selector = { line: Number(byId("line").value), status: "open" };
-  stopWatching = watch({ collection: COLLECTION, selector, sort: [{ logged_at: "desc" }], limit: MOST_SHOWN }, showDefects);
+  newest = undefined;
+  draw();
+  stopWatching = watch({ ...openDefects(), sort: [{ logged_at: "desc" }], limit: MOST_SHOWN }, (page) => {
+    newest = page;
+    draw();
+  });
 }
 
-function showDefects({ records, bookmark }) {
-  byId("defects").replaceChildren(...records.map(defectCard));
-  byId("note").textContent = bookmark ? `These are the newest ${MOST_SHOWN}.` : records.length ? "" : "Nothing is open on this line.";
+/** The list has the newest defects, and every one that is dangerous or disputed, however old. */
+function draw() {
+  const onLine = [...dangerous, ...disputed, ...(newest?.records ?? [])].filter((record) =>
+    valuesOf(record, "line").includes(line()),
+  );
+  const loggedAt = (record) => String(record.body.logged_at ?? "");
+  const listed = [...new Map(onLine.map((record) => [record.id, record])).values()];
+  listed.sort((a, b) => loggedAt(b).localeCompare(loggedAt(a)));
+
+  redraw("defects", listed, defectCard);
+  redraw("conflicts", disputed, (record) => disputesOf(record).map((writes) => conflictCard(record, writes)));
+  const more = `These are the newest ${MOST_SHOWN}, and all that are urgent or worse.`;
+  byId("note").textContent = newest?.bookmark ? more : newest && !listed.length ? "Nothing is open on this line." : "";
+}
+
+const drawn = new Map();
+
+/** Drawing the same records again would take a button from under a finger. */
+function redraw(id, records, cardsOf) {
+  if (drawn.get(id) === JSON.stringify(records)) return;
+  drawn.set(id, JSON.stringify(records));
+  byId(id).replaceChildren(...records.flatMap(cardsOf));
 }
 
 function defectCard(record) {
-  const { note, km, severity } = record.body;
   const card = fromTemplate("defect");
   const [heading, detail, menu, fixed] = card.children;
-  const time = new Date(record.written_at_millis).toLocaleTimeString([], { timeStyle: "short" });
-  card.dataset.severity = severity;
-  heading.textContent = note;
-  detail.textContent = `km ${km} · ${record.tag.split(":")[0]} at ${time}`;
+  const origin = disputesOf(record).length ? "crews disagree, see above" : `${writerOf(record)}, ${timeOf(record)}`;
+  card.dataset.severity = severityOf(record);
+  heading.textContent = nameOf(record);
+  detail.textContent = `km ${record.body.km ?? "unknown"} · ${origin}`;
   menu.append(...[...form.severity.options].map(({ text, value }) => new Option(text, value)));
-  menu.value = severity;
-  menu.onchange = () => set(record, "severity", Number(menu.value));
-  fixed.onclick = () => set(record, "status", "fixed");
+  menu.value = severityOf(record);
+  menu.onchange = async () => {
+    if (!(await set(record, { severity: Number(menu.value) }))) menu.value = severityOf(record);
+  };
+  fixed.onclick = () => set(record, { status: "fixed" });
   return card;
 }
 
-/** The crew's choice settles the field, so the write names every concurrent value that the record held. */
-function set(record, field, value) {
-  const resolves = (record.conflicts[field] ?? []).map((conflict) => conflict.tag);
-  return save({ op: "patch", id: record.id, body: { [field]: value }, resolves });
-}
-
-async function save(write) {
-  try {
-    await call("POST", "batch", [{ collection: COLLECTION, ...write }]);
-    byId("problem").hidden = true;
-    return true;
-  } catch (error) {
-    Object.assign(byId("problem"), { hidden: false, textContent: `That may not have been saved. ${error.message}` });
-    return false;
-  }
-}
-
-function showConflicts(records) {
-  // Drawing them again would take a button from under a finger.
-  if (JSON.stringify(records) === conflictsShown) return;
-  conflictsShown = JSON.stringify(records);
-  const cards = records.flatMap((record) =>
-    Object.entries(record.conflicts).flatMap(([field, others]) => {
-      const values = new Set([record.body[field], ...others.map((other) => other.value)]);
-      return values.size > 1 ? [conflictCard(record, field, [...values].sort())] : [];
-    }),
-  );
-  byId("conflicts").replaceChildren(...cards);
-}
-
-function conflictCard(record, field, values) {
+function conflictCard(record, writes) {
   const card = fromTemplate("conflict");
   const [heading, detail, choices] = card.children;
-  heading.textContent = record.body.note;
-  detail.textContent = `Crews out of touch with each other set different values. Which ${field} is right?`;
-  for (const value of values) {
-    const button = Object.assign(document.createElement("button"), { textContent: value });
-    button.onclick = () => set(record, field, value);
+  const about = writes.some(({ fields }) => fields.status === "fixed") ? "" : Object.keys(writes[0].fields)[0];
+  const isFixed = valuesOf(record, "status").every((status) => status === "fixed");
+  const aside = isFixed && about === "severity" ? "It is marked fixed, and a rating opens it again. " : "";
+  heading.textContent = nameOf(record);
+  detail.textContent = `Line ${record.body.line}, km ${record.body.km ?? "unknown"}. Crews out of touch with each other disagree. ${aside}Which ${about} is right?`;
+  for (const write of writes) {
+    const button = fromTemplate("choice");
+    const [what, when] = button.children;
+    button.dataset.severity = dangerOf(record, write);
+    what.textContent = `${writerOf(write)} ${inWords(record, write.fields)}`;
+    when.textContent = timeOf(write);
+    button.onclick = () => set(record, write.fields);
     choices.append(button);
   }
   return card;
+}
+
+function inWords(record, fields) {
+  if (fields.status === "fixed") return "marked it fixed";
+  if ("severity" in fields) return `rated it ${labelOf(fields.severity)}`;
+  if (fields.status === "open") return `kept it open, at ${labelOf(severityOf(record))}`;
+  const [[field, value]] = Object.entries(fields);
+  return `set its ${field} to ${JSON.stringify(value)}`;
+}
+
+/**
+ * The crew's choice settles these fields, so the write names every concurrent value that the crew was shown. It is
+ * conditional, since it would also replace a rating that has just arrived, and that nobody here has seen.
+ */
+function set(seen, fields) {
+  return attempt(async () => {
+    const answer = await send("GET", `records/${COLLECTION}/${encodeURIComponent(seen.id)}`);
+    const content = ({ body, conflicts }) => JSON.stringify([body, conflicts]);
+    if (content(await answer.json()) !== content(seen))
+      throw new Error("This defect has just changed. Look at it again.");
+    const chosen = completed(seen, fields);
+    // With its line, a defect that the office deletes meanwhile still comes back on the list.
+    const body = { line: seen.body.line, ...chosen };
+    await save({
+      op: "patch",
+      id: seen.id,
+      body,
+      resolves: tagsToSettle(seen, Object.keys(chosen)),
+      if_match: answer.headers.get("ETag"),
+    });
+  });
+}
+
+const save = (write) => call("POST", "batch", [{ collection: COLLECTION, ...write }]);
+
+/** Returns whether it is known to have been saved. */
+async function attempt(saving) {
+  try {
+    await saving();
+    byId("problem").hidden = true;
+    refresh();
+    return true;
+  } catch (error) {
+    const text =
+      error instanceof TypeError || error instanceof DOMException
+        ? "That may not have been saved. Check it once the database answers."
+        : `That was not saved. ${error.message}`;
+    Object.assign(byId("problem"), { hidden: false, textContent: text });
+    problemUntil = Date.now() + PROBLEM_MILLIS;
+    return false;
+  }
 }
 
 function showSync(state, unsent) {
@@ -94,14 +171,38 @@ function showSync(state, unsent) {
   byId("sync").textContent = words[state] + (unsent ? ` · ${unsent} to send` : "");
 }
 
-async function poll() {
+/** Follows a listing's `next`, or a query's `bookmark`, to the end. */
+async function allPages(fetchPage) {
+  const records = [];
+  let place;
+  do {
+    const page = await fetchPage(place);
+    records.push(...page.records);
+    place = page.next ?? page.bookmark;
+  } while (place);
+  return records;
+}
+
+async function refresh() {
   try {
     const status = await call("GET", "status");
+    const conflicted = await allPages((after) =>
+      call("GET", `conflicts?${new URLSearchParams({ collection: COLLECTION, ...(after && { after }) })}`),
+    );
+    const query = openDefects({ severity: { $gte: DANGEROUS } });
+    dangerous = await allPages((bookmark) => call("POST", "query", { ...query, bookmark }));
+    disputed = conflicted.filter((record) => disputesOf(record).length).sort((a, b) => severityOf(b) - severityOf(a));
+    draw();
     showSync(status.state, status.unsent_writes);
-    showConflicts((await call("GET", `conflicts?collection=${COLLECTION}`)).records);
+    // The list now shows what was saved, so a complaint that there has been time to read is out of date.
+    if (Date.now() > problemUntil) byId("problem").hidden = true;
   } catch {
     showSync("unreachable");
   }
+}
+
+async function poll() {
+  await refresh();
   setTimeout(poll, POLL_MILLIS);
 }
 
@@ -113,14 +214,14 @@ let nextId = newId();
 form.onsubmit = async (event) => {
   event.preventDefault();
   const body = {
-    line: Number(byId("line").value),
+    line: line(),
     status: "open",
     logged_at: new Date().toISOString(),
     note: form.note.value,
     km: form.km.valueAsNumber,
     severity: Number(form.severity.value),
   };
-  if (await save({ op: "put", id: nextId, body })) {
+  if (await attempt(() => save({ op: "put", id: nextId, body }))) {
     nextId = newId();
     form.reset();
   }

@@ -22,6 +22,7 @@ final class Browser implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final ChromeDriver driver;
+    private int phoneWidth;
 
     Browser() {
         var options = new ChromeOptions()
@@ -41,17 +42,43 @@ final class Browser implements AutoCloseable {
 
     /** A window cannot be made as narrow as a phone, so the page is told that it is on one. */
     void emulatePhone() {
+        emulatePhone(390);
+    }
+
+    void emulatePhone(int width) {
+        phoneWidth = width;
         driver.executeCdpCommand(
                 "Emulation.setDeviceMetricsOverride",
-                Map.of("width", 390, "height", 844, "deviceScaleFactor", 2, "mobile", true));
+                Map.of("width", width, "height", 844, "deviceScaleFactor", 2, "mobile", true));
     }
 
     /** The text of whatever reaches beyond a phone's right edge, and so is cut off or must be scrolled to. */
     Object overflowingText() {
         return run("""
                 return [...document.querySelectorAll("body *")]
-                  .filter((element) => element.getBoundingClientRect().right > 390).map((element) => element.textContent)
+                  .filter((element) => element.getBoundingClientRect().right > arguments[0]).map((element) => element.textContent)
+                """, phoneWidth);
+    }
+
+    /** The menus that are narrower than their longest choice. */
+    Object clippedMenus() {
+        return run("""
+                return [...document.querySelectorAll("select")].filter((menu) => {
+                  const copy = document.body.appendChild(menu.cloneNode(true));
+                  const needed = copy.offsetWidth;
+                  copy.remove();
+                  return menu.offsetWidth < needed;
+                }).map((menu) => menu.ariaLabel)
                 """);
+    }
+
+    /** Waits until nothing that is on the screen fits the selector. */
+    void awaitNone(String selector) {
+        patiently()
+                .withMessage(() ->
+                        selector + " should be gone from:\n" + find("body").getText())
+                .until(_ ->
+                        driver.findElements(By.cssSelector(selector)).stream().noneMatch(WebElement::isDisplayed));
     }
 
     void awaitText(String selector, String text) {

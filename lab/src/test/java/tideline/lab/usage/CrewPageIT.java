@@ -1,0 +1,152 @@
+package tideline.lab.usage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tideline.client.Edit;
+import tideline.client.Json;
+import tideline.client.Records;
+import tideline.client.Tag;
+import tideline.lab.demo.CrewSite;
+import tideline.lab.fleet.SmallFleet;
+
+/** The crews' page, on the smallest phone, must never hide a defect that some crew has rated as dangerous. */
+class CrewPageIT {
+    private static final String DEFECTS = "line-defects";
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    @AutoClose
+    private static Browser browser;
+
+    @AutoClose
+    private static SmallFleet fleet;
+
+    @AutoClose
+    private static CrewSite site;
+
+    private static SmallFleet.Train train;
+    private static Records<Json> office;
+
+    @BeforeAll
+    static void start() throws Exception {
+        browser = new Browser();
+        browser.emulatePhone(320);
+        site = new CrewSite();
+        fleet = SmallFleet.start(1, "--allow-origin", site.origin());
+        train = fleet.trains().getFirst();
+        office = fleet.depot().records(DEFECTS, Json.class);
+        site.add("train-1", train.process().api().url(), train.link());
+    }
+
+    /** With {@code latest}, it hides whatever the test before has left. */
+    @BeforeEach
+    void logOneCrack() {
+        Json crack = Json.of(Map.of("line", 12, "status", "open", "note", "Crack", "severity", 3));
+        Tag logged = fleet.depot().write(Edit.put(DEFECTS, "D1", crack).merging(Edit.Merge.LATEST));
+        train.client().after(logged, PATIENCE).digest();
+        browser.open(site.origin() + "/train-1/");
+        browser.awaitText("#defects [data-severity='3']", "Crack");
+    }
+
+    @Test
+    void aDefectRaisedInATunnelStaysListedThoughAnotherMarksItFixed() {
+        enterTunnel();
+        browser.click(".defect option[value='5']");
+        browser.awaitText("#defects [data-severity='5']", "Crack");
+        office.patch("D1", Map.of("status", "fixed"));
+        train.link().heal();
+
+        browser.awaitText(".choices", "depot-1 marked it fixed");
+        browser.awaitText(".choices", "train-1 kept it open, at 5 · stop trains");
+        browser.awaitText("#defects [data-severity='5']", "crews disagree");
+        assertEquals(List.of(), browser.overflowingText());
+        assertEquals(List.of(), browser.clippedMenus());
+
+        browser.click(".choices [data-severity='5']");
+        browser.awaitNone(".conflict");
+        browser.awaitText("#defects [data-severity='5']", "Crack");
+        awaitDepot();
+        assertEquals(Map.of(), office.get("D1").orElseThrow().conflicts());
+    }
+
+    @Test
+    void aDefectMarkedFixedInATunnelComesBackIfAnotherRaisedIt() {
+        enterTunnel();
+        office.patch("D1", Map.of("severity", 5));
+        browser.click(".defect button");
+        browser.awaitText("#note", "Nothing is open");
+        train.link().heal();
+
+        browser.awaitText(".choices", "depot-1 rated it 5 · stop trains");
+        browser.awaitText("#defects [data-severity='5']", "Crack");
+    }
+
+    @Test
+    void theWorstOfTwoRatingsIsListedThoughTheOtherIsLater() {
+        enterTunnel();
+        office.patch("D1", Map.of("severity", 5));
+        browser.click(".defect option[value='1']");
+        browser.awaitText("#defects [data-severity='1']", "Crack");
+        train.link().heal();
+
+        browser.awaitText(".choices", "train-1 rated it 1 · note");
+        browser.awaitText("#defects [data-severity='5']", "Crack");
+        assertEquals("5", browser.run("return document.querySelector('.defect select').value"));
+    }
+
+    @Test
+    void aRatingThatTheCrewHasNotSeenIsNotReplaced() {
+        browser.run("window.oldButton = document.querySelector('.defect button')");
+        office.patch("D1", Map.of("severity", 5));
+        browser.awaitText("#defects [data-severity='5']", "Crack");
+
+        browser.run("oldButton.click()");
+        browser.awaitText("#problem", "has just changed");
+    }
+
+    @Test
+    void anOldDangerousDefectIsListedAheadOfFiftyNewerOnes() {
+        for (int i = 10; i < 62; i++) {
+            int severity = i == 10 ? 5 : 1;
+            var body = Map.of("line", 7, "status", "open", "note", "N" + i, "logged_at", "" + i, "severity", severity);
+            office.put("N" + i, Json.of(body));
+        }
+        browser.click("#line option[value='7']");
+
+        browser.awaitText("#note", "newest 50");
+        browser.awaitText("#defects li", "N10");
+    }
+
+    @Test
+    void aChoiceThatTheDeadReplicaDidNotSaveIsTakenBackAndTheComplaintEndsWithTheOutage() throws Exception {
+        train.process().kill();
+        browser.click(".defect option[value='5']");
+        browser.awaitText("#problem", "may not have been saved");
+        browser.awaitText("#sync", "does not answer");
+        assertEquals("3", browser.run("return document.querySelector('.defect select').value"));
+
+        train.process().start();
+        browser.awaitText("#sync", "Up to date");
+        browser.awaitNone("#problem");
+    }
+
+    private static void enterTunnel() {
+        train.link().cut();
+        train.link().reset();
+    }
+
+    private static void awaitDepot() {
+        Tag last = train.client()
+                .records(DEFECTS, Json.class)
+                .get("D1")
+                .orElseThrow()
+                .tag();
+        fleet.depot().after(last, PATIENCE).digest();
+    }
+}
