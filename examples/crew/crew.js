@@ -48,14 +48,12 @@ function watchLine() {
   });
 }
 
-/** The list has the newest defects, and every one that is dangerous or disputed, however old. */
+/** The list has the newest defects, and above them any other that is dangerous or disputed, however old. */
 function draw() {
-  const onLine = [...dangerous, ...disputed, ...(newest?.records ?? [])].filter((record) =>
-    valuesOf(record, "line").includes(line()),
-  );
-  const loggedAt = (record) => String(record.body.logged_at ?? "");
-  const listed = [...new Map(onLine.map((record) => [record.id, record])).values()];
-  listed.sort((a, b) => loggedAt(b).localeCompare(loggedAt(a)));
+  const recent = newest?.records ?? [];
+  const others = new Map([...dangerous, ...disputed].map((record) => [record.id, record]));
+  recent.forEach((record) => others.delete(record.id));
+  const listed = [...others.values(), ...recent].filter((record) => valuesOf(record, "line").includes(line()));
 
   redraw("defects", listed, defectCard);
   redraw("conflicts", disputed, (record) => disputesOf(record).map((writes) => conflictCard(record, writes)));
