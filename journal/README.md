@@ -58,6 +58,7 @@ What older pages call a *removal* is now a tombstone.
 
 - [Queries and indexes](indexes.md). **Superseded** by the next, but for its decisions on order and sorting.
 - [An index that keeps its own merge state](index-merge-state.md)
+- [Regular expressions, and a page that hides no danger](selectors-and-conflicts.md)
 
 ## The process
 
