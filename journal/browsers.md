@@ -17,9 +17,31 @@ It can send no header, so the choice is between the URL and a cookie.
 
 A page that has to get a new ticket makes a new `EventSource`, which cannot be given a `Last-Event-ID`. So `from` now also takes an event's id.
 
+## Six connections
+
+Tried as a new user would, six live queries blocked every write, in one tab or in six, while the crews' page said "Up to date". A browser allows six HTTP/1.1 connections
+to a host, and a stream keeps one. We built only the last of these options, and argued against the others without measuring them.
+
+| option | why not, or why |
+|---|---|
+| HTTP/2 | Browsers speak it only over TLS, and a train's replica often has none. |
+| All of a tab's streams on one connection | The sixth tab blocks writes. |
+| One connection for all tabs, through a shared worker or Web Locks | Locks need a secure context. Either needs a protocol for subscribing, in every client, and pages from several origins still add up. |
+| Short conditional polls | A poll is only as short as its query, so six scans block a write. Each would also run again while nothing has changed, and the feed would need a second form. |
+| A WebSocket with a protocol of its own | A second set of limits, token checks and rules for slow readers would have to be kept in step with the first. |
+| The same answer, carried by a WebSocket | Chosen. One Netty handler turns the response into frames, and nothing above it knows. |
+
+Three things follow from what browsers do. They apply no CORS to a WebSocket, so the replica checks `Origin` itself. They hide a failed handshake's status, so a refusal is
+sent after a handshake that succeeds. And a page cannot make the sender wait, so the client closes a socket that has 16 MB unread, and resumes from its last event.
+
+Messages are cut anywhere, and not at events. A page hears of a message only when it is whole, so a large event on a slow link would look like silence, and be asked for again for ever.
+
+`TabsIT` opens the crews' page in ten tabs of Chromium with twenty live queries, and the client's own tests add ten feeds and a crash. Both run with and without TLS.
+The status page holds no stream, and needed no change.
+
 ## The TypeScript client
 
-It reads events with `fetch`, and so needs no ticket. That also lets it notice a dead connection, which `EventSource` cannot: it hides the replica's
+It reads the bytes of an event stream itself. That lets it notice a dead connection, which `EventSource` cannot: it hides the replica's
 keep-alive comments. The parser is our own 20 lines, since the current release of the usual library needs Node 22.
 
 Every write goes as a batch of one. `fetch` tidies `.` and `..` out of a path even when they are percent-encoded, and both are legal ids.

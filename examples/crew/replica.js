@@ -20,25 +20,42 @@ export async function send(method, path, body) {
   return answer;
 }
 
-/** Calls `show` with a query's result, now and whenever it changes. Returns a function that stops it. */
+/**
+ * Calls `show` with a query's result, now and whenever it changes. Returns a function that stops it.
+ *
+ * It uses a WebSocket, because each EventSource would take one of the six connections that a browser allows to a host,
+ * over all its tabs, and the sixth would leave none for writes.
+ */
 export function watch(query, show) {
-  let source;
+  let socket;
   let stopped = false;
-  const retry = () => {
-    source?.close();
-    setTimeout(open, RETRY_MILLIS);
-  };
-  // EventSource cannot send the token. It takes a ticket instead, and a new one each time, since they soon expire.
+  const retry = () => stopped || setTimeout(open, RETRY_MILLIS);
+  // A WebSocket cannot send the token. It takes a ticket instead, and a new one each time, since they soon expire.
   const open = () =>
     call("POST", "tickets").then(({ ticket }) => {
       if (stopped) return;
-      source = new EventSource(`${url}/v1/query/live?${new URLSearchParams({ q: JSON.stringify(query), ticket })}`);
-      source.addEventListener("result", (event) => show(JSON.parse(event.data)));
-      source.onerror = retry;
-    }, () => stopped || retry());
+      const parameters = new URLSearchParams({ q: JSON.stringify(query), ticket });
+      socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/query/live?${parameters}`);
+      socket.binaryType = "arraybuffer";
+      socket.onmessage = resultReader(show);
+      socket.onclose = retry;
+    }, retry);
   open();
   return () => {
     stopped = true;
-    source?.close();
+    socket?.close();
+  };
+}
+
+/** Binary messages are pieces of an event stream, cut anywhere. A text message is a refusal. */
+function resultReader(show) {
+  const decoder = new TextDecoder();
+  let partialLine = "";
+  return ({ data }) => {
+    if (typeof data === "string") throw new Error(JSON.parse(data).detail);
+    const lines = decoder.decode(data, { stream: true }).split("\n");
+    lines[0] = partialLine + lines[0];
+    partialLine = lines.pop();
+    for (const line of lines) if (line.startsWith("data:")) show(JSON.parse(line.slice("data:".length)));
   };
 }

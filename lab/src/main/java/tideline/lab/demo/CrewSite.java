@@ -40,11 +40,16 @@ public final class CrewSite implements AutoCloseable {
     }
 
     public void add(String train, String replicaUrl, LinkProxy radio) {
-        Path files = Path.of(System.getProperty("tideline.home", "."), "examples", "crew");
         inTunnel.put(train, false);
-        server.createContext("/" + train + "/", SimpleFileServer.createFileHandler(files.toAbsolutePath()));
-        server.createContext("/" + train + "/replica.json", exchange -> answer(exchange, Map.of("url", replicaUrl)));
+        addPage(train, Map.of("url", replicaUrl));
         server.createContext("/" + train + "/tunnel", tunnelSwitch(train, radio));
+    }
+
+    /** @param replica its {@code url}, and its {@code token} if it needs one */
+    public void addPage(String train, Map<String, String> replica) {
+        Path files = Path.of(System.getProperty("tideline.home", "."), "examples", "crew");
+        server.createContext("/" + train + "/", SimpleFileServer.createFileHandler(files.toAbsolutePath()));
+        server.createContext("/" + train + "/replica.json", exchange -> answer(exchange, replica));
     }
 
     @Override

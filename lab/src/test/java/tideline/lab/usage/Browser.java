@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -29,6 +30,7 @@ final class Browser implements AutoCloseable {
                 .setBinary(installed("chromium"))
                 .addArguments("--headless", "--window-size=1280,900", "--disable-gpu", "--disable-quic")
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
+        options.setAcceptInsecureCerts(true);
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
@@ -38,6 +40,17 @@ final class Browser implements AutoCloseable {
 
     void open(String url) {
         driver.get(url);
+    }
+
+    void openInNewTab(String url) {
+        driver.switchTo().newWindow(WindowType.TAB).get(url);
+    }
+
+    void inEachTab(Runnable steps) {
+        for (String tab : driver.getWindowHandles()) {
+            driver.switchTo().window(tab);
+            steps.run();
+        }
     }
 
     /** A window cannot be made as narrow as a phone, so the page is told that it is on one. */

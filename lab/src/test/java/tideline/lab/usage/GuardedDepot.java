@@ -18,7 +18,7 @@ record GuardedDepot(Process process, String url, Path authority) implements Auto
     static final String ADMIN_TOKEN = "admin-0123456789abcdef";
 
     /** @param scheme {@code http} or {@code https} */
-    static GuardedDepot start(Path folder, String scheme) throws Exception {
+    static GuardedDepot start(Path folder, String scheme, String... flags) throws Exception {
         Path certificates = CertificateAuthority.create(folder.resolve("certs"), "test")
                 .issue("depot-1", List.of("127.0.0.1"), Duration.ofDays(1));
         Files.write(
@@ -34,10 +34,10 @@ record GuardedDepot(Process process, String url, Path authority) implements Auto
                 tls = %s
                 http-tls = %s
                 """.formatted(certificates, scheme.equals("https")));
-        Process process = new ProcessBuilder(ReplicaSpec.ownLauncher().toString(), "serve", "--config=tideline.conf")
-                .directory(folder.toFile())
-                .redirectError(Redirect.INHERIT)
-                .start();
+        var serve = new ProcessBuilder(ReplicaSpec.ownLauncher().toString(), "serve", "--config=tideline.conf");
+        serve.command().addAll(List.of(flags));
+        Process process =
+                serve.directory(folder.toFile()).redirectError(Redirect.INHERIT).start();
         String ready = process.inputReader(UTF_8).readLine();
         assertNotNull(ready, "the depot did not start");
         return new GuardedDepot(

@@ -109,8 +109,14 @@ final class HttpConnection implements Runnable {
         } finally {
             request.releaseBody();
         }
+        boolean isWebSocket = WebSocketBridge.suits(head, response);
+        if (isWebSocket) {
+            // Now, and not with the first event: a browser makes its handshakes with a host one at a time.
+            WebSocketBridge.install(channel, head);
+        }
         // A client that always has another request ready is never idle, and would keep newcomers out for ever.
-        boolean keepOpen = answer(head, response, request.leavesConnectionUsable() && !permits.isConnectionWanted());
+        boolean usable = !isWebSocket && request.leavesConnectionUsable() && !permits.isConnectionWanted();
+        boolean keepOpen = answer(head, response, usable);
         permits.releaseAll();
         idleSinceNanos = System.nanoTime();
         request.skipRest();

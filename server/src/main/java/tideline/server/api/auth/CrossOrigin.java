@@ -18,6 +18,10 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
 
     @Override
     public Response handle(Request request) throws IOException {
+        // Browsers do not apply CORS to a WebSocket, and leave this check to the server.
+        if (request.header("Sec-WebSocket-Key") != null && SameOriginPolicy.isOtherSite(request, allowed)) {
+            throw SameOriginPolicy.otherSite();
+        }
         boolean isPreflight =
                 request.method().equals("OPTIONS") && request.header("Access-Control-Request-Method") != null;
         if (!isPreflight) {

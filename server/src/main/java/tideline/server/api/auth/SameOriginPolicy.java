@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
 
@@ -43,7 +42,7 @@ public final class SameOriginPolicy {
                     "This replica does not know itself as " + Problem.quote(host)
                             + ". Call it by its address, or start it with --allow-host or --tokens.");
         }
-        if (isOtherSite(request.header("Origin"), host)) {
+        if (isOtherSite(request, allowedOrigins)) {
             throw otherSite();
         }
     }
@@ -60,8 +59,9 @@ public final class SameOriginPolicy {
                 || (trustsNetwork && PRIVATE_NAME.matcher(name).matches());
     }
 
-    private boolean isOtherSite(@Nullable String origin, @Nullable String host) {
-        return origin != null && !origin.endsWith("://" + host) && !allowedOrigins.contains(origin);
+    static boolean isOtherSite(Request request, AllowedOrigins allowed) {
+        String origin = request.header("Origin");
+        return origin != null && !origin.endsWith("://" + request.header("Host")) && !allowed.contains(origin);
     }
 
     private static String nameIn(String host) {

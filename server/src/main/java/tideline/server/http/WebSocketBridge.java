@@ -1,0 +1,113 @@
+package tideline.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.util.ReferenceCountUtil;
+
+/**
+ * Carries one answer over a WebSocket, which a browser does not count among its six connections to a host.
+ *
+ * <p>An event stream's bytes go in binary messages, cut anywhere. A refusal goes as one text message, because a page
+ * cannot see why a handshake failed. Everything above this still writes an HTTP response, so limits, tokens and the
+ * handling of slow readers are the same either way.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
+final class WebSocketBridge extends ChannelDuplexHandler {
+    /** The most that a control frame can hold. The client has nothing else to say. */
+    private static final int MAX_FRAME_BYTES = 125;
+
+    private boolean isPongUnsent;
+
+    /** A 403 stays a failed handshake, so that a page from another site can read nothing at all. */
+    static boolean suits(HttpRequest request, Response response) {
+        HttpHeaders asked = request.headers();
+        return asked.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+                && asked.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+                && asked.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)
+                && asked.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
+                && request.method().equals(HttpMethod.GET)
+                && (response.headers().contains(HttpHeaderNames.CONTENT_TYPE, "text/event-stream", false)
+                        || (response.status() >= 400 && response.status() != 403));
+    }
+
+    /** Completes the handshake, or closes the channel. Not to be called on the channel's thread. */
+    static void install(Channel channel, HttpRequest request) {
+        var whole = new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
+        whole.headers().set(request.headers());
+        Runnable upgrade = () -> {
+            // The handshake removes the encoder, so the bridge takes its place first. It lets the 101 pass.
+            String encoder =
+                    channel.pipeline().context(HttpResponseEncoder.class).name();
+            channel.pipeline().addAfter(encoder, null, new WebSocketBridge());
+            new WebSocketServerHandshaker13(request.uri(), null, false, MAX_FRAME_BYTES).handshake(channel, whole);
+        };
+        if (!channel.eventLoop().submit(upgrade).awaitUninterruptibly().isSuccess()) {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        switch (message) {
+            case FullHttpResponse handshake when handshake.status().code() == 101 -> context.write(handshake, promise);
+            case FullHttpResponse refusal
+            when refusal.status().code() >= 400 ->
+                writeLast(context, new TextWebSocketFrame(refusal.content()), promise);
+            case LastHttpContent last -> writeLast(context, new BinaryWebSocketFrame(last.content()), promise);
+            case HttpContent piece -> context.write(new BinaryWebSocketFrame(piece.content()), promise);
+            case HttpResponse _ -> promise.setSuccess();
+            default -> context.write(message, promise);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        switch (message) {
+            case PingWebSocketFrame ping -> answer(context, ping);
+            case PongWebSocketFrame _ -> {}
+            case CloseWebSocketFrame _ -> close(context, WebSocketCloseStatus.NORMAL_CLOSURE);
+            default -> close(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+        }
+        ReferenceCountUtil.release(message);
+    }
+
+    /** One at a time, or a client that pings and never reads would pile them up. */
+    private void answer(ChannelHandlerContext context, PingWebSocketFrame ping) {
+        if (!isPongUnsent) {
+            isPongUnsent = true;
+            context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()))
+                    .addListener(_ -> isPongUnsent = false);
+        }
+    }
+
+    private static void writeLast(ChannelHandlerContext context, WebSocketFrame last, ChannelPromise promise) {
+        context.write(last);
+        context.write(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE), promise);
+    }
+
+    private static void close(ChannelHandlerContext context, WebSocketCloseStatus status) {
+        context.writeAndFlush(new CloseWebSocketFrame(status));
+        context.close();
+    }
+}
