@@ -56,7 +56,9 @@ final class OpenApi {
 
     JsonNode answerSchema(Operation operation, int status, String mediaType) {
         JsonNode answer = follow(operation.description().path("responses").path(Integer.toString(status)));
-        JsonNode schema = answer.path("content").path(mediaType).path("schema");
+        JsonNode content = answer.path("content").path(mediaType);
+        // An answer of many lines is a file to a generated client, and has a schema for each line besides.
+        JsonNode schema = content.path(content.has("x-itemSchema") ? "x-itemSchema" : "schema");
         assertFalse(schema.isMissingNode(), "openapi.json lacks " + status + " " + mediaType + " for " + operation);
         return schema;
     }
