@@ -3,6 +3,7 @@ import { follow } from "./events.js";
 import { answerTo, type Http, paged, save, waiting } from "./http.js";
 import type { Page, Path, Query, Selector } from "./query.js";
 import type { components } from "./schema.js";
+import type { OpenStream } from "./streams.js";
 import type {
   StreamOptions,
   BatchLine,
@@ -24,12 +25,15 @@ const LIVE_SILENCE_MILLIS = 300_000;
 /** The records of one collection. `T` is what you expect their bodies to be: the replica does not check it. */
 export class Collection<T extends object = Body> {
   readonly #http: Http;
+  readonly #openStream: OpenStream;
 
   constructor(
     http: Http,
+    openStream: OpenStream,
     readonly name: string,
   ) {
     this.#http = http;
+    this.#openStream = openStream;
   }
 
   /** Undefined if this replica has no such record. One that is still restoring cannot know, and refuses with 503. */
@@ -73,16 +77,16 @@ export class Collection<T extends object = Body> {
 
   /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
   async *live(query: Query<T>, options: StreamOptions = {}): AsyncGenerator<Page<T>, void> {
-    const params = { query: { q: JSON.stringify({ ...query, collection: this.name }) } };
+    const q = JSON.stringify({ ...query, collection: this.name });
     const open = (_: unknown, signal: AbortSignal) =>
-      answerTo(this.#http.GET("/v1/query/live", { params, parseAs: "stream", signal }), signal);
+      this.#openStream({ path: "/v1/query/live", query: { q } }, signal);
     for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
   }
 
   /** Defines an index for the whole fleet. Queries give the same answers before it is built, only later. */
-  async putIndex(name: string, fields: Path<T>[]): Promise<void> {
+  async putIndex(name: string, fields: readonly Path<T>[]): Promise<void> {
     const params = { path: { collection: this.name, name } };
-    await answerTo(this.#http.PUT("/v1/indexes/{collection}/{name}", { params, body: { fields } }));
+    await answerTo(this.#http.PUT("/v1/indexes/{collection}/{name}", { params, body: { fields: [...fields] } }));
   }
 
   async deleteIndex(name: string): Promise<void> {
@@ -158,7 +162,7 @@ export class Collection<T extends object = Body> {
       op,
       collection: this.name,
       id,
-      body: body as Body,
+      body,
       resolves,
       if_match: ifMatch,
       if_none_match: ifNoneMatch,

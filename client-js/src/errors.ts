@@ -7,20 +7,44 @@ export class Refused extends Error {
   constructor(
     readonly status: number,
     detail: string,
-    /** Absent if the answer came from something in between, such as a proxy. */
+    /** Absent if the answer came over a WebSocket, or from something in between, such as a proxy. */
     readonly state?: State,
   ) {
     super(detail);
   }
 }
 
-/** The replica could not be reached, or its answer was cut short. A write may or may not have been saved. */
+/** The replica could not be reached, or its answer was cut short. Unless this is a `NotSent`, a write may have been saved. */
 export class NoAnswer extends Error {
-  override readonly name = "NoAnswer";
+  override readonly name: string = "NoAnswer";
 
   constructor(cause: unknown) {
     super(`The replica did not answer: ${cause instanceof Error ? cause.message : cause}`, { cause });
   }
+}
+
+/** No connection could be made or trusted, so nothing was saved. A browser does not tell a page that much. */
+export class NotSent extends NoAnswer {
+  override readonly name = "NotSent";
+
+  constructor(why: string, cause: unknown) {
+    super(cause);
+    this.message = `Nothing was sent or saved: ${why}.`;
+  }
+}
+
+/** Node's codes for a failure that can only come before a request is written. */
+const UNREACHABLE = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
+const UNTRUSTED = /^(CERT_|ERR_TLS_CERT_|UNABLE_TO_(GET|VERIFY)_|(DEPTH_ZERO_)?SELF_SIGNED_CERT)/;
+
+export function failureOfFetch(failure: unknown): NoAnswer {
+  const { code = "", message } = (failure as { cause?: { code?: string; message?: string } } | null)?.cause ?? {};
+  if (UNTRUSTED.test(code)) {
+    const advice = "Give the fleet's ca.pem as NODE_EXTRA_CA_CERTS, and call a host that the certificate names";
+    return new NotSent(`the replica's certificate is not trusted (${message}). ${advice}`, failure);
+  }
+  if (UNREACHABLE.test(code)) return new NotSent(`the replica cannot be reached (${message || code})`, failure);
+  return new NoAnswer(failure);
 }
 
 export const isRefusal = (error: unknown, status: number) => error instanceof Refused && error.status === status;

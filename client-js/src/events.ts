@@ -1,6 +1,7 @@
-// Server-sent events over fetch. Unlike EventSource, that can send a token, runs in Node 20, and can tell a dead link.
+// Reads server-sent events. Unlike EventSource, this runs in Node 20 and over a WebSocket, and can tell a dead link.
 
 import { NoAnswer, Refused } from "./errors.js";
+import type { Bytes } from "./streams.js";
 import type { StreamOptions } from "./types.js";
 
 const FIRST_RETRY_MILLIS = 100;
@@ -12,10 +13,7 @@ export interface ServerEvent {
   data: string;
 }
 
-type Open = (
-  lastEventId: string | undefined,
-  signal: AbortSignal,
-) => Promise<{ data: ReadableStream<Uint8Array<ArrayBuffer>> | null }>;
+type Open = (lastEventId: string | undefined, signal: AbortSignal) => Promise<Bytes>;
 
 /**
  * A stream's events, over as many connections as it takes. Only a refusal that would be repeated ends it. A connection
@@ -64,9 +62,9 @@ async function* connection(
   };
   signal?.addEventListener("abort", close);
   try {
-    const { data: body } = await inTime(open(closing.signal));
+    const body = await inTime(open(closing.signal));
     // Through a pipe, because Node may forget a fetch's signal once the answer has begun.
-    const text = body!.pipeThrough(new TextDecoderStream(), { signal: closing.signal }).getReader();
+    const text = body.pipeThrough(new TextDecoderStream(), { signal: closing.signal }).getReader();
     const parser = new EventParser();
     for (;;) {
       const { value } = await inTime(text.read());

@@ -1,6 +1,6 @@
 import createClient, { type Client } from "openapi-fetch";
-import { NoAnswer, Refused } from "./errors.js";
-import type { paths } from "./schema.js";
+import { failureOfFetch, Refused } from "./errors.js";
+import type { components, paths } from "./schema.js";
 import type { BatchLine, BatchOptions, ReadOptions, State, Tag } from "./types.js";
 
 export interface Connection {
@@ -10,6 +10,8 @@ export interface Connection {
   token?: string | (() => string | Promise<string>);
   /** In place of the global one, for example to trust a fleet's own certificate authority in Node. */
   fetch?: (request: Request) => Promise<Response>;
+  /** Whether feeds and live queries use WebSockets. In a browser they do, so that they leave its connections to writes. */
+  webSockets?: boolean;
 }
 
 /** The API as the OpenAPI file has it, so that the compiler checks every path, parameter and answer. */
@@ -33,7 +35,7 @@ export async function answerTo<T>(
 ): Promise<{ data: T; response: Response }> {
   const { data, error, response } = await call.catch((cause) => {
     signal?.throwIfAborted();
-    throw new NoAnswer(cause);
+    throw failureOfFetch(cause);
   });
   if (!response.ok) {
     const detail = (error as { detail?: string } | undefined)?.detail ?? `HTTP ${response.status}`;
@@ -47,12 +49,13 @@ export const waiting = ({ waitFor, timeout }: ReadOptions) => ({ wait_for: waitF
 /** Never sent twice: a second copy would be a new write, and could replace somebody's newer value. */
 export async function save(
   http: Http,
-  lines: BatchLine[],
+  lines: readonly BatchLine[],
   options: BatchOptions,
 ): Promise<{ tags: Tag[]; onPeer: boolean }> {
   const { merge, waitFor, timeout, signal } = options;
   const query = { merge, wait_for: waitFor, timeout };
-  const { data, response } = await answerTo(http.POST("/v1/batch", { params: { query }, body: lines, signal }), signal);
+  const body = lines as components["schemas"]["BatchLine"][];
+  const { data, response } = await answerTo(http.POST("/v1/batch", { params: { query }, body, signal }), signal);
   return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
 }
 

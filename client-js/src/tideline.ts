@@ -2,6 +2,7 @@ import { Collection } from "./collection.js";
 import { follow } from "./events.js";
 import { answerTo, connect, type Connection, type Http, paged, save, waiting } from "./http.js";
 import type { Index } from "./query.js";
+import { type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import type {
   BatchLine,
   BatchOptions,
@@ -26,17 +27,20 @@ export interface FeedOptions extends StreamOptions {
 /** One replica, usually the one beside the application. It holds nothing open, so there is nothing to close. */
 export class Tideline {
   readonly #http: Http;
+  readonly #openStream: OpenStream;
 
   constructor(connection: Connection) {
+    const { url, webSockets = "location" in globalThis } = connection;
     this.#http = connect(connection);
+    this.#openStream = webSockets ? overWebSocket(this.#http, url) : overFetch(this.#http);
   }
 
   collection<T extends object = Body>(name: string): Collection<T> {
-    return new Collection<T>(this.#http, name);
+    return new Collection<T>(this.#http, this.#openStream, name);
   }
 
   /** Saves up to 10,000 writes in order, all or nothing on this replica. There is a tag for each. */
-  batch(writes: BatchLine[], options: BatchOptions = {}): Promise<{ tags: Tag[]; onPeer: boolean }> {
+  batch(writes: readonly BatchLine[], options: BatchOptions = {}): Promise<{ tags: Tag[]; onPeer: boolean }> {
     return save(this.#http, writes, options);
   }
 
@@ -71,7 +75,7 @@ export class Tideline {
     const { collection, from } = options;
     const open = (lastEventId: string | undefined, signal: AbortSignal) => {
       const query = { collection, from: lastEventId ?? from };
-      return answerTo(this.#http.GET("/v1/changes", { params: { query }, parseAs: "stream", signal }), signal);
+      return this.#openStream({ path: "/v1/changes", query }, signal);
     };
     for await (const { name, id, data } of follow(open, FEED_SILENCE_MILLIS, options)) {
       yield { ...JSON.parse(data), type: name, eventId: id };

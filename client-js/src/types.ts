@@ -8,8 +8,13 @@ export type State = Schemas["State"];
 export type Status = Schemas["Status"];
 export type Merge = Schemas["Merge"];
 export type Body = Schemas["Body"];
-export type BatchLine = Schemas["BatchLine"];
 export type LocatedRecord = Schemas["LocatedRecord"];
+
+/** One write of a batch. Its body is any `object`, because an interface is not assignable to `Body`. */
+export interface BatchLine extends Omit<Schemas["BatchLine"], "body" | "resolves"> {
+  body?: object;
+  resolves?: readonly Tag[];
+}
 
 /** Any field may be missing: an edit that was concurrent with a delete brings back only the fields that it set. */
 export interface Stored<T> extends Omit<Schemas["Record"], "body" | "conflicts" | "winners"> {

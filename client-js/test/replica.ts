@@ -1,4 +1,4 @@
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -8,7 +8,7 @@ import { fileURLToPath } from "node:url";
 import { Tideline } from "tideline-client";
 
 const LAUNCHER = fileURLToPath(new URL("../../bin/tideline", import.meta.url));
-const TOKEN = "admin-0123456789abcdef";
+export const TOKEN = "admin-0123456789abcdef";
 
 /** A real replica that asks for a token, and keeps its ports through restarts. */
 export class Replica {
@@ -35,6 +35,14 @@ export class Replica {
       return this;
     }
     throw new Error(`${this.name} did not start`);
+  }
+
+  /** Issues its certificate, and returns the flags that make it serve HTTPS. */
+  certify() {
+    const certs = (...args: string[]) => execFileSync(LAUNCHER, ["certs", ...args], { cwd: this.#folder });
+    certs("init");
+    certs("issue", "--host=127.0.0.1", this.name);
+    return [`--tls=certs/${this.name}`, "--http-tls"];
   }
 
   signal(signal: "SIGSTOP" | "SIGCONT") {

@@ -1,0 +1,62 @@
+// The two ways to open an event stream. Both give the same bytes.
+
+import { createQuerySerializer } from "openapi-fetch";
+import { Refused } from "./errors.js";
+import { answerTo, type Http } from "./http.js";
+import type { operations } from "./schema.js";
+
+/** A WebSocket cannot make its sender wait. So it is closed with this much unread, and reopened once that is read. */
+const MAX_UNREAD_BYTES = 16 << 20;
+
+export type Bytes = ReadableStream<Uint8Array<ArrayBuffer>>;
+
+type Target =
+  | { path: "/v1/changes"; query: operations["followChanges"]["parameters"]["query"] }
+  | { path: "/v1/query/live"; query: operations["liveQuery"]["parameters"]["query"] };
+
+export type OpenStream = (target: Target, signal: AbortSignal) => Promise<Bytes>;
+
+export const overFetch =
+  (http: Http): OpenStream =>
+  async ({ path, query }, signal) =>
+    (await answerTo(http.GET(path, { params: { query }, parseAs: "stream", signal }), signal)).data!;
+
+/** A browser allows six HTTP/1.1 connections to a host, over all its tabs, and does not count these among them. */
+export const overWebSocket =
+  (http: Http, replicaUrl: string): OpenStream =>
+  async ({ path, query }, signal) => {
+    const { ticket } = (await answerTo(http.POST("/v1/tickets", { signal }), signal)).data;
+    signal.throwIfAborted();
+    const url = new URL(replicaUrl.replace(/\/$/, "") + path, globalThis.location?.href);
+    url.protocol = url.protocol.replace("http", "ws");
+    url.search = createQuerySerializer()({ ...query, ticket });
+    return bytesOf(new WebSocket(url), signal);
+  };
+
+function bytesOf(socket: WebSocket, signal: AbortSignal): Bytes {
+  const close = () => {
+    socket.onmessage = socket.onclose = null;
+    socket.close();
+  };
+  signal.addEventListener("abort", close);
+  socket.binaryType = "arraybuffer";
+  const start = (stream: ReadableStreamDefaultController<Uint8Array<ArrayBuffer>>) => {
+    socket.onclose = () => stream.close();
+    socket.onmessage = ({ data }) => {
+      if (typeof data === "string") {
+        const { status, detail } = JSON.parse(data);
+        close();
+        stream.error(new Refused(status, detail));
+      } else if (stream.desiredSize! < 0) {
+        close();
+        stream.close();
+      } else {
+        stream.enqueue(new Uint8Array(data));
+      }
+    };
+  };
+  return new ReadableStream(
+    { start, cancel: close },
+    new ByteLengthQueuingStrategy({ highWaterMark: MAX_UNREAD_BYTES }),
+  );
+}
