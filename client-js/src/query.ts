@@ -10,15 +10,21 @@ type ElementMatch<Element> =
   | Operators<Element>
   | (unknown extends Element ? Record<string, unknown> : Element extends object ? Selector<Element> : never);
 
+/** What a field may be compared with: its value or, for an array, any one element. */
+type Operand<Value> = Readonly<NonNullable<Value>> | ElementOf<Value>;
+
+/** `null` also matches a missing field. */
+type Equal<Value> = Operand<Value> | null;
+
 export interface Operators<Value> {
-  $eq?: Value;
-  $ne?: Value;
-  $gt?: Value;
-  $gte?: Value;
-  $lt?: Value;
-  $lte?: Value;
-  $in?: Value[];
-  $nin?: Value[];
+  $eq?: Equal<Value>;
+  $ne?: Equal<Value>;
+  $gt?: Operand<Value>;
+  $gte?: Operand<Value>;
+  $lt?: Operand<Value>;
+  $lte?: Operand<Value>;
+  $in?: readonly Equal<Value>[];
+  $nin?: readonly Equal<Value>[];
   $exists?: boolean;
   /** In RE2's syntax, which has no backreferences or lookaround. */
   $regex?: string;
@@ -35,20 +41,20 @@ export interface Operators<Value> {
 export type Path<T> = "_id" | (keyof T & string) | `${keyof T & string}.${string}`;
 
 /** The subset that MongoDB and CouchDB share. Top-level fields are checked against `T`, and dotted paths are not. */
-export type Selector<T> = { [Field in keyof T]?: T[Field] | Operators<T[Field]> } & {
+export type Selector<T> = { [Field in keyof T]?: Equal<T[Field]> | Operators<T[Field]> } & {
   [dotted: `${string}.${string}`]: unknown;
   _id?: string | Operators<string>;
-  $and?: Selector<T>[];
-  $or?: Selector<T>[];
-  $nor?: Selector<T>[];
+  $and?: readonly Selector<T>[];
+  $or?: readonly Selector<T>[];
+  $nor?: readonly Selector<T>[];
 };
 
 export interface Query<T> extends Pick<Schemas["Query"], "limit" | "bookmark"> {
   selector?: Selector<T>;
   /** One field to an element, as in `[{ severity: "desc" }]`. Ties are in order of id. */
-  sort?: { [Field in Path<T>]?: "asc" | "desc" }[];
+  sort?: readonly { [Field in Path<T>]?: "asc" | "desc" }[];
   /** The only parts of each body to return. */
-  fields?: Path<T>[];
+  fields?: readonly Path<T>[];
   /** Each field's conditions may be met by the value shown, or by any one that conflicts with it. */
   conflicts?: "any";
 }
