@@ -46,6 +46,20 @@ keep-alive comments. The parser is our own 20 lines, since the current release o
 
 Every write goes as a batch of one. `fetch` tidies `.` and `..` out of a path even when they are percent-encoded, and both are legal ids.
 
+## Generated clients
+
+A file can be valid, and match every answer, and still give clients that fail. Each of these showed only with a client from openapi-generator 7.16.
+
+| the file said | what happened | it now says |
+|---|---|---|
+| A sort is a list of maps of an enum. | TypeScript did not compile. Naming the enum mended that, and Python then failed to send it. | The direction is a string with a pattern. |
+| A batch is NDJSON, or else an array. | Generators take the first, so a batch was one line. | The array comes first. |
+| An export has a record's schema, and a backup is a string. | Python could read neither. | Both are binary. |
+| An object's type is `["object", "null"]`. | Python refused the status. | It is `anyOf` the object and null. |
+| `Merge` has a default. | Python put `keep` on every line, which overrides a batch's `merge=latest`. | The description gives the default. |
+
+`examples/generated/run` repeats the check. It is not in the suite, because it needs Python's packages.
+
 ## The same value from two writers
 
 Two crews who both set `severity` to 3 were shown a conflict to resolve. The tempting fix is to leave the twin out of `conflicts`. But exports may not change
