@@ -1,5 +1,6 @@
 # Example Prometheus alerts. Scrape /metrics with a read token, under job="tideline", and give each target a `role`
-# label. Trains vanish into tunnels as a matter of course, so the alerts about absent trains come from their depots.
+# label. Trains vanish into tunnels as a matter of course, so only the depots need be scraped: each knows the whole fleet.
+# A depot that is cut off thinks more replicas silent than are, so a replica counts as silent only if every depot says so.
 groups:
   - name: tideline
     rules:
@@ -30,19 +31,43 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is cut off or behind, and so are its trains."
 
+      - record: replica:tideline_silent_seconds
+        expr: >-
+          min by (replica) (tideline_fleet_silent_seconds)
+          and count by (replica) (tideline_fleet_silent_seconds) == scalar(count(tideline_fleet_replicas{standing="silent"}))
+
       - alert: TidelineWritesOnOneDiskOnly
-        expr: tideline_unsent_writes > 0 and ignoring(state) tideline_state{state="offline"} == 1
-        for: 1h
+        expr: max by (replica) (tideline_fleet_unsent_writes) and replica:tideline_silent_seconds > 3600
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} holds {{ $value }} writes that no peer has. Do not wipe or retire it."
+          summary: "{{ $labels.replica }} went silent with {{ $value }} writes that no depot had. Do not wipe or retire it."
 
-      - alert: TidelineTrainNotKeepingUp
-        expr: tideline_link_peer_missing_writes > 1e6 and deriv(tideline_link_peer_missing_writes[10m]) > 0
+      - alert: TidelineReplicaSilent
+        expr: replica:tideline_silent_seconds > 12 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "No depot has heard from {{ $labels.replica }} for {{ $value | humanizeDuration }}. What it has written since may be on its disk only."
+
+      - alert: TidelineDepotUnreported
+        expr: count by (replica) (tideline_fleet_depot_unreported)
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.peer }} falls further behind although it is linked: its link is too slow."
+          summary: "{{ $value }} depots get no news from {{ $labels.replica }}, and cannot see its trains. It is down, cut off, or of release 0.1.0."
+
+      - alert: TidelineTrainNotKeepingUp
+        expr: max by (replica) (tideline_fleet_missing_writes > 1e6 and deriv(tideline_fleet_missing_writes[10m]) > 0)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.replica }} falls further behind although it is linked: its link is too slow."
+
+      - alert: TidelineReleasesDiffer
+        expr: count(count by (version) (tideline_fleet_releases)) > 1
+        for: 30d
+        labels: { severity: ticket }
+        annotations:
+          summary: "The fleet has run {{ $value }} releases for a month. 'tideline fleet --all' says who runs which."
 
       - alert: TidelineBbrMissing
         expr: tideline_bbr_missing == 1
@@ -51,12 +76,10 @@ groups:
           summary: "What {{ $labels.instance }} sends over a lossy link will crawl. Run deploy/allow-bbr on its host."
 
       - alert: TidelineTrainFallingOffTheLog
-        expr: >-
-          max by (peer) (tideline_absent_seconds_until_snapshot) > 0 < 1800
-          unless on (peer) tideline_link_up == 1
+        expr: max by (replica) (tideline_fleet_seconds_until_snapshot) > 0 < 1800 and replica:tideline_silent_seconds
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.peer }} will need a snapshot unless it links within {{ $value | humanizeDuration }}."
+          summary: "{{ $labels.replica }} will need a snapshot unless it links within {{ $value | humanizeDuration }}."
 
       - alert: TidelineCatchUpCutShort
         expr: increase(tideline_broken_leases_total[1h]) > 0

@@ -8,6 +8,7 @@ import type {
   BatchOptions,
   Body,
   FeedEvent,
+  Fleet,
   LocatedRecord,
   ReadOptions,
   Status,
@@ -65,6 +66,11 @@ export class Tideline {
       signal,
     );
     return data;
+  }
+
+  /** Every replica that any depot has met. Only a depot answers. */
+  async fleet(): Promise<Fleet> {
+    return (await answerTo(this.#http.GET("/v1/fleet"))).data;
   }
 
   /**

@@ -6,6 +6,7 @@ type Schemas = components["schemas"];
 export type Tag = Schemas["Tag"];
 export type State = Schemas["State"];
 export type Status = Schemas["Status"];
+export type Fleet = Schemas["Fleet"];
 export type Merge = Schemas["Merge"];
 export type Body = Schemas["Body"];
 export type LocatedRecord = Schemas["LocatedRecord"];

@@ -21,6 +21,7 @@ import tideline.base.disk.DiskFullException;
 import tideline.cli.data.BackupCommand;
 import tideline.cli.data.ConflictsCommand;
 import tideline.cli.data.ExportCommand;
+import tideline.cli.data.FleetCommand;
 import tideline.cli.data.GetCommand;
 import tideline.cli.data.ImportCommand;
 import tideline.cli.data.IndexCommand;
@@ -58,6 +59,7 @@ public final class TidelineCommand {
             ServeCommand.class,
             CertsCommand.class,
             StatusCommand.class,
+            FleetCommand.class,
             GetCommand.class,
             WriteCommand.Put.class,
             WriteCommand.Patch.class,

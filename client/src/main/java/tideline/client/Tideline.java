@@ -102,6 +102,18 @@ public final class Tideline implements AutoCloseable {
         return Json.read(http.get(Target.of("status"), Wait.NONE).body(), JsonNode.class);
     }
 
+    /** Every replica that any depot has met. Only a depot answers. */
+    public FleetStatus fleet() {
+        return reads.read(Target.of("fleet"), FleetStatus.class);
+    }
+
+    /** Takes a scrapped replica off every depot's {@link #fleet}. False if it was not there. Needs admin access. */
+    public boolean retire(String name) {
+        record Answer(boolean retired) {}
+        return Json.read(http.delete(Target.of("fleet", name)).body(), Answer.class)
+                .retired();
+    }
+
     @Override
     public void close() {
         http.close();

@@ -185,8 +185,9 @@ public final class Server implements AutoCloseable {
             clientPort.close().awaitUninterruptibly();
             blockingReplica.beginShutdown();
             http.drain(GRACE);
-            var stopped = CompletableFuture.runAsync(replica::stop, loop);
-            stopped.completeOnTimeout(null, loop.isHalted() ? 0 : GRACE.toMillis(), TimeUnit.MILLISECONDS)
+            var stopped = new CompletableFuture<Boolean>();
+            loop.execute(() -> replica.stop(() -> stopped.complete(true)));
+            stopped.completeOnTimeout(false, loop.isHalted() ? 0 : GRACE.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
             boolean quiet = loop.halt(patience);
             blockingReplica.endShutdown();

@@ -1,6 +1,7 @@
 package tideline.sync;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
@@ -23,6 +24,7 @@ import tideline.sync.commit.TrackedMap;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.commit.Waiters;
 import tideline.sync.delta.LiveBroadcast;
+import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Host;
@@ -33,6 +35,7 @@ import tideline.sync.metadata.KnownDepots;
 import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ClockMaps;
+import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
@@ -143,11 +146,12 @@ public final class Replica {
         tick();
     }
 
-    /** Closes the links. Commits that are under way still finish. */
-    public void stop() {
+    /** Closes the links, and runs {@code then} once a depot has saved that fact. Commits that are under way still finish. */
+    public void stop(Runnable then) {
         env.loop().requireCurrent();
         running = false;
         links.closeAll();
+        links.fleetTracker().ifPresentOrElse(tracker -> tracker.stop(then), then);
     }
 
     public Connection.Listener accept(Connection connection) {
@@ -240,7 +244,19 @@ public final class Replica {
                 scrubber.describe(),
                 env.isDepot() ? scheduler.describe() : null,
                 links.describe(),
-                links.describeAbsent());
+                fleetView().map(FleetView::absent).orElse(List.of()));
+    }
+
+    /** Empty on a train, as is the next. */
+    public Optional<FleetView> fleetView() {
+        env.loop().requireCurrent();
+        return links.fleetTracker().map(FleetTracker::view);
+    }
+
+    /** Takes a replica that will not come back off every depot's view of the fleet. */
+    public Optional<FleetView.Retirement> retire(String name) {
+        env.loop().requireCurrent();
+        return links.fleetTracker().map(tracker -> tracker.retire(name));
     }
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
@@ -332,6 +348,11 @@ public final class Replica {
         @Override
         public long newcomersWaitMillis() {
             return scheduler.newcomersWaitMillis();
+        }
+
+        @Override
+        public long unsentWrites() {
+            return confirmations.unsentWrites();
         }
     }
 }

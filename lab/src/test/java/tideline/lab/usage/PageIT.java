@@ -142,18 +142,19 @@ class PageIT {
         browser.open(fleet.depotUrl());
         browser.awaitText("#fleet-rows", "train-1");
 
-        // Multiplies the one real link in the depot's answers.
+        // Multiplies the one real train in the depot's answers.
         browser.run("""
                 const real = window.fetch;
                 window.fetch = async (url, request) => {
                   const answer = await real(url, request);
-                  if (!url.startsWith("v1/status")) return answer;
-                  const status = await answer.json();
+                  if (!url.startsWith("v1/fleet")) return answer;
+                  const fleet = await answer.json();
+                  const train = fleet.replicas.find((replica) => replica.role === "train");
                   const trains = (first, total, describe) =>
-                    Array.from({ length: total }, (_, i) => ({ ...describe(i), peer: `train-${first + i}` }));
-                  const link = (i) => ({ ...status.links[0], up: true, peer_state: i < 700 ? "catching-up" : "current" });
-                  const absence = (i) => ({ silent_seconds: 60, seconds_until_snapshot: (399 - i) * 50 });
-                  return Response.json({ ...status, links: trains(1, 2000, link), absent: trains(2001, 400, absence) });
+                    Array.from({ length: total }, (_, i) => ({ ...train, ...describe(i), name: `train-${first + i}` }));
+                  const link = (i) => ({ linked: true, state: i < 700 ? "catching-up" : "current" });
+                  const absence = (i) => ({ linked: false, last_seen_seconds: 60, unsent_writes: 0, seconds_until_snapshot: (399 - i) * 50 });
+                  return Response.json({ ...fleet, replicas: [...trains(1, 2000, link), ...trains(2001, 400, absence)] });
                 };
                 """);
 

@@ -17,6 +17,7 @@ import tideline.query.BadQueryException;
 import tideline.query.index.QueryEngine;
 import tideline.record.Op;
 import tideline.server.api.admin.BackupCall;
+import tideline.server.api.admin.FleetCalls;
 import tideline.server.api.admin.Metrics;
 import tideline.server.api.admin.StaticPages;
 import tideline.server.api.admin.StatusCalls;
@@ -76,6 +77,7 @@ public final class HttpApi implements Handler {
         var changeFeeds = new ChangeFeeds(replica, feedEpochs, spools);
         var backups = new BackupCall(replica);
         var statusCalls = new StatusCalls(replica, metrics);
+        var fleetCalls = new FleetCalls(replica);
         routes = List.of(
                 Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
                 Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
@@ -96,6 +98,8 @@ public final class HttpApi implements Handler {
                 Route.of("POST /v1/tickets", READ, _ -> tokens.get().issueTicket()),
                 Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(_ -> statusCalls.clocks())),
                 Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(_ -> statusCalls.status())),
+                Route.of("GET /v1/fleet?" + WAIT, READ, afterWaiting(_ -> fleetCalls.list())),
+                Route.of("DELETE /v1/fleet/*", ADMIN, fleetCalls::retire),
                 Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(backups::take)),
                 Route.of("GET /metrics", READ, _ -> statusCalls.prometheus()),
                 Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),

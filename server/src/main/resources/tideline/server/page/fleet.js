@@ -1,5 +1,5 @@
-// The other replicas, as this one sees them. A square stands for each, but the table holds only those that most
-// need a look, so that it stays short with thousands.
+// On a depot, the whole fleet. On a train, its own links. A square stands for each replica, but the table holds only
+// those that most need a look, so that it stays short with thousands.
 
 import { byId, element } from "./dom.js";
 import { METHODS, count, duration, place } from "./format.js";
@@ -10,7 +10,7 @@ const LARGE_SQUARES_BELOW_REPLICAS = 300;
 const SOON_SECONDS = 1800;
 
 /** Most urgent first. */
-const TONES = { silent: "bad", behind: "busy", current: "good", elsewhere: "idle", spare: "idle" };
+const TONES = { silent: "bad", uncertain: "idle", behind: "busy", current: "good", spare: "idle" };
 const STANDINGS = Object.keys(TONES);
 const HEADINGS = [...document.querySelectorAll("#fleet th")].map((heading) => heading.textContent);
 const names = new Intl.Collator("en", { numeric: true });
@@ -26,19 +26,49 @@ byId("mosaic").onclick = ({ target }) => {
   draw();
 };
 
-export function showFleet(status, writers) {
-  const known = [
-    ...writers.filter((name) => name !== status.name).map((name) => ({ name, standing: "elsewhere", detail: "not linked to this depot" })),
-    ...status.absent.map(absent),
-    ...status.links.filter((link) => !link.up).map((link) => unlinked(link, status)),
-    ...status.links.filter((link) => link.up).map((link) => linked(link, status)),
-  ];
-  // A replica may be in several of those lists. The later ones know more.
-  const byName = new Map();
-  for (const facts of known) byName.set(facts.name, { ...byName.get(facts.name), ...facts });
-  replicas = [...byName.values()].sort((a, b) => names.compare(a.name, b.name));
-  byId("fleet-title").textContent = status.role === "depot" ? "Fleet" : status.links.some(isNeighbour) ? "Depots and neighbours" : "Depots";
+export function showFleet(fleet, status) {
+  const links = new Map(status.links.filter((link) => link.up).map((link) => [link.peer, link]));
+  const met = new Set(fleet.replicas.map((replica) => replica.name));
+  show("Fleet", [
+    ...status.links.filter((link) => !met.has(link.peer) && !link.up).map((link) => unlinked(link, status)),
+    ...fleet.replicas.map((replica) => member(replica, links.get(replica.name), status)),
+  ]);
+  const releases = [...Map.groupBy(fleet.replicas, (replica) => replica.version ?? "unknown")].sort(([a], [b]) => names.compare(b, a));
+  byId("fleet-releases").textContent = releases.map(([version, running]) => `${count(running.length)} on ${version}`).join(" · ");
+  byId("fleet-warning").hidden = !fleet.unreported_depots.length;
+  byId("fleet-warning").textContent =
+    `There is no news from ${fleet.unreported_depots.join(", ")}, so any trains there may be missing or shown as last heard.`;
+}
+
+export function showLinks(status) {
+  // For a moment a peer can be listed twice, and then the link that is up counts.
+  const byName = new Map(status.links.toSorted((a, b) => a.up - b.up).map((link) => [link.peer, link]));
+  const known = [...byName.values()].map((link) => (link.up ? linked(link, status) : unlinked(link, status)));
+  show(status.links.some(isNeighbour) ? "Depots and neighbours" : "Depots", known);
+}
+
+function show(title, known) {
+  replicas = known.sort((a, b) => names.compare(a.name, b.name));
+  byId("fleet-title").textContent = title;
+  byId("fleet").classList.toggle("links-only", title !== "Fleet");
   draw();
+}
+
+/** Only the depot that has the link knows how a backlog is being sent. */
+function member(replica, link, status) {
+  const current = replica.state === "current";
+  const how = replica.follows ? `gets its writes from ${replica.follows}` : !current && link?.streaming ? transfer(link, status) : "";
+  return {
+    name: replica.name,
+    standing: replica.linked ? (current ? "current" : "behind") : replica.uncertain ? "uncertain" : "silent",
+    detail: replica.linked ? how : replica.uncertain ? "no news from its depot" : "",
+    depot: replica.role === "train" ? replica.depot : null,
+    release: replica.version,
+    silentSeconds: replica.last_seen_seconds,
+    lacks: replica.linked ? replica.missing_writes : null,
+    unsafe: replica.unsent_writes,
+    secondsLeft: replica.seconds_until_snapshot,
+  };
 }
 
 const isNeighbour = (link) => link.role === "train";
@@ -50,14 +80,18 @@ function flow(link, status) {
   return link.streaming ? "" : "standing by";
 }
 
-function linked(link, status) {
-  const current = link.peer_state === "current";
+function transfer(link, status) {
   const queued = status.uplink?.backlogs.find((backlog) => backlog.peer === link.peer && backlog.queue_place);
   const timeLeft = queued ? `, ${place(queued)}` : link.peer_eta_seconds ? `, ${duration(link.peer_eta_seconds)} left` : "";
+  return `${METHODS[link.peer_method ?? "delta"]}${timeLeft}`;
+}
+
+function linked(link, status) {
+  const current = link.peer_state === "current";
   return {
     name: link.peer,
     standing: current ? "current" : "behind",
-    detail: current || !link.streaming ? flow(link, status) : `${METHODS[link.peer_method ?? "delta"]}${timeLeft}`,
+    detail: current || !link.streaming ? flow(link, status) : transfer(link, status),
     silentSeconds: link.silent_millis / 1000,
     lacks: link.peer_missing_writes,
     unsafe: link.peer_unsent_writes,
@@ -70,10 +104,6 @@ function unlinked(link, status) {
   return { name: link.peer, standing: spare ? "spare" : "silent", detail: spare ? "" : `no link: ${link.down_reason ?? "dialling"}` };
 }
 
-function absent({ peer, silent_seconds, seconds_until_snapshot }) {
-  return { name: peer, standing: "silent", detail: "", silentSeconds: silent_seconds, secondsLeft: seconds_until_snapshot };
-}
-
 function choose(standing) {
   chosenStanding = chosenStanding === standing ? null : standing;
   draw();
@@ -81,7 +111,8 @@ function choose(standing) {
 
 function draw() {
   const search = byId("fleet-search").value.trim();
-  const matches = (replica) => replica.name.includes(search) && (chosenStanding ?? replica.standing) === replica.standing;
+  const isSought = ({ name, depot, release }) => name.includes(search) || depot === search || release === search;
+  const matches = (replica) => isSought(replica) && (chosenStanding ?? replica.standing) === replica.standing;
   const matching = replicas.filter(matches).sort(byUrgency);
 
   STANDINGS.forEach((standing, index) => {
@@ -104,8 +135,16 @@ function note(matching) {
 function byUrgency(a, b) {
   // A train that needs a snapshot anyway is less urgent than one that could still be spared it.
   const timeLeft = (replica) => replica.secondsLeft || Number.MAX_SAFE_INTEGER;
-  return STANDINGS.indexOf(a.standing) - STANDINGS.indexOf(b.standing) || timeLeft(a) - timeLeft(b) || (b.lacks ?? 0) - (a.lacks ?? 0);
+  return (
+    STANDINGS.indexOf(a.standing) - STANDINGS.indexOf(b.standing) ||
+    isAtRisk(b) - isAtRisk(a) ||
+    timeLeft(a) - timeLeft(b) ||
+    (b.lacks ?? 0) - (a.lacks ?? 0)
+  );
 }
+
+/** Whether it went away with writes that no depot had. */
+const isAtRisk = ({ secondsLeft, unsafe }) => secondsLeft != null && unsafe > 0;
 
 /** Reuses the squares, so that a tooltip outlives the next refresh. */
 function drawMosaic(matches) {
@@ -119,16 +158,20 @@ function drawMosaic(matches) {
   });
 }
 
-function row({ name, standing, detail, silentSeconds, lacks, unsafe, secondsLeft }) {
+function row(replica) {
+  const { name, standing, detail, depot, release, silentSeconds, lacks, unsafe, secondsLeft } = replica;
+  const text = (value) => element("td", { className: `whole-fleet ${value ? "" : "unknown"}` }, value ?? "–");
   const number = (value, show, tone = "") =>
     element("td", { className: `number ${tone} ${value == null ? "unknown" : ""}` }, value == null ? "–" : show(value));
   const cells = [
     element("td", {}, name),
     element("td", {}, element("span", { className: `dot ${TONES[standing]}` }, standing), element("span", { className: "quiet" }, detail && ` · ${detail}`)),
+    text(depot),
+    text(release),
     number(silentSeconds, (seconds) => (seconds < 2 ? "now" : `${duration(seconds)} ago`)),
     number(lacks, count),
-    number(unsafe, count),
-    number(secondsLeft, (seconds) => (seconds ? `in ${duration(seconds)}` : "needs a snapshot"), secondsLeft < SOON_SECONDS ? "bad" : ""),
+    number(unsafe, count, isAtRisk(replica) ? "bad" : ""),
+    number(secondsLeft, (seconds) => (seconds ? `in ${duration(seconds)}` : "needs a snapshot"), secondsLeft != null && secondsLeft < SOON_SECONDS ? "bad" : ""),
   ];
   // On a narrow screen there is no heading row, and each figure carries its own.
   cells.forEach((cell, index) => (cell.dataset.heading = HEADINGS[index]));

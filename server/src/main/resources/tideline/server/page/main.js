@@ -2,14 +2,16 @@
 
 import { get, onSignIn, Refusal } from "./api.js";
 import { byId } from "./dom.js";
-import { showFleet } from "./fleet.js";
+import { showFleet, showLinks } from "./fleet.js";
 import { openRecords } from "./records.js";
 import { showNoAnswer, showStatus } from "./status.js";
 
 const REFRESH_MILLIS = 1000;
-const WRITERS_REFRESH_MILLIS = 30_000;
 
-const writers = { names: [], readAt: -Infinity };
+/** A whole fleet's list is half a megabyte. */
+const FLEET_REFRESH_MILLIS = 2000;
+
+const fleet = { view: null, readAt: -Infinity };
 
 function route() {
   const view = ["#records", "#conflicts"].includes(location.hash) ? location.hash : "#status";
@@ -19,20 +21,19 @@ function route() {
   if (view !== "#status") openRecords(view === "#conflicts");
 }
 
-/** Every replica whose writes have reached this one. The list is long and seldom changes. */
-async function knownWriters() {
-  if (performance.now() - writers.readAt > WRITERS_REFRESH_MILLIS) {
-    const { newest } = await get("v1/clocks");
-    Object.assign(writers, { names: newest.map((tag) => tag.split(":")[0]), readAt: performance.now() });
+async function recentFleet() {
+  if (performance.now() - fleet.readAt > FLEET_REFRESH_MILLIS) {
+    Object.assign(fleet, { view: await get("v1/fleet"), readAt: performance.now() });
   }
-  return writers.names;
+  return fleet.view;
 }
 
 async function refresh() {
   try {
     const status = await get("v1/status");
     showStatus(status);
-    showFleet(status, status.role === "depot" ? await knownWriters() : []);
+    if (status.role === "depot") showFleet(await recentFleet(), status);
+    else showLinks(status);
     document.body.classList.remove("stale");
   } catch (error) {
     showNoAnswer(error instanceof Refusal ? error.message : "The replica does not answer. The page keeps trying.");

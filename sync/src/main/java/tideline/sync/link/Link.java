@@ -4,11 +4,13 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -24,6 +26,7 @@ import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MembershipUpdate;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.RunsRelease;
 import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
@@ -116,6 +119,7 @@ public final class Link implements Connection.Listener, Peer {
     private final long openedMillis;
     private final Connection connection;
     private Phase phase = new AwaitingHello();
+    private @Nullable String release;
     private long heardMillis;
     private boolean answered;
     private boolean closed;
@@ -165,6 +169,16 @@ public final class Link implements Connection.Listener, Peer {
 
     public @Nullable Hello hello() {
         return phase instanceof Known known ? known.hello() : null;
+    }
+
+    /** See {@link Hello#instance}. */
+    public long instance() {
+        return Objects.requireNonNull(hello()).instance();
+    }
+
+    /** The version of the peer's release, if it has said. It tells only depots. */
+    public @Nullable String release() {
+        return version() == ProtocolVersions.OLDEST ? ProtocolVersions.OLDEST_RELEASE : release;
     }
 
     /** Whether this end has sent its map, so that the link is up or is about to be. */
@@ -388,6 +402,9 @@ public final class Link implements Connection.Listener, Peer {
         var handshake = new Handshake(awaiting.sent(), awaiting.received(), common);
         phase = new Established(awaiting.hello(), owner.startSession(this, handshake));
         tellMembership();
+        if (role() == Role.DEPOT && canTake(RunsRelease.class)) {
+            send(new RunsRelease(ReleaseVersion.CURRENT));
+        }
         resumption.onLinkUp();
         owner.onUp(this, handshake);
     }
@@ -399,6 +416,7 @@ public final class Link implements Connection.Listener, Peer {
                 join(theirs);
                 env.changed();
             }
+            case RunsRelease(var version) -> release = version;
             case Arrived arrived -> arrivals.on(arrived);
             case PrefixHeld held -> resumption.on(held);
             case Continuation rest -> resumption.complete(rest).ifPresent(whole -> deliver(whole, handler));

@@ -21,6 +21,7 @@ import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.FleetNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
@@ -32,6 +33,7 @@ import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.Revoked;
+import tideline.sync.wire.Message.RunsRelease;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Message.TreePlace;
@@ -53,6 +55,8 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         void onInvitedElsewhere(Session depot);
 
         void onComparison(Peer peer, Comparison message);
+
+        void onFleetNews(Session from, FleetNews news);
 
         /** See {@link Inbound.Listener#settlesForSnapshot}. */
         boolean settlesForSnapshotFrom(Session offering, long offeredMillis);
@@ -210,10 +214,11 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
                 heard.on(heartbeat, streams || isOwnDepot());
                 owner.reconsider();
             }
+            case FleetNews news -> owner.onFleetNews(this, news);
             case Revoked revoked -> revocations.on(revoked);
             case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
                 throw new MalformedException("a second handshake");
-            case MembershipUpdate _, Arrived _, PrefixHeld _, Continuation _ ->
+            case MembershipUpdate _, RunsRelease _, Arrived _, PrefixHeld _, Continuation _ ->
                 throw new IllegalStateException("that is for the link itself: " + message);
         }
     }

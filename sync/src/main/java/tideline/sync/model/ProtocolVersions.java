@@ -16,6 +16,9 @@ public final class ProtocolVersions {
     public static final int OLDEST = 2;
     public static final int NEWEST = 3;
 
+    /** The only release whose newest version is the oldest, in which it has no way to name itself. */
+    public static final String OLDEST_RELEASE = "0.1.0";
+
     private static final int CONTINUES = 0x80;
 
     private ProtocolVersions() {}

@@ -20,7 +20,7 @@ import tideline.record.Key;
  * @param linkVersion the newest version of the protocol that it speaks
  * @param minPeerVersion the oldest that it serves
  * @param uplink null on a train
- * @param absent on a depot, peers that have been linked since the process started, and are not now
+ * @param absent on a depot, the replicas of its {@link FleetView} that no depot has a link to
  */
 public record ReplicaStatus(
         String name,

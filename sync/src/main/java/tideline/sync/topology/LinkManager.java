@@ -1,11 +1,14 @@
 package tideline.sync.topology;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
+import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
@@ -24,6 +27,7 @@ import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.FleetNews;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.WaitQuoted;
@@ -44,6 +48,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
         /** How long a train that came to this depot now would queue. */
         long newcomersWaitMillis();
+
+        long unsentWrites();
     }
 
     private final Environment env;
@@ -59,10 +65,12 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
     private final HeartbeatSender heartbeats;
-    private final AbsentPeers absentPeers;
     private final SnapshotAcceptance snapshotAcceptance;
     private final PayloadPrefixes prefixes = new PayloadPrefixes();
     private final LinkTable table = new LinkTable();
+
+    /** Null on a train. */
+    private final @Nullable FleetTracker fleetTracker;
 
     public LinkManager(
             Environment env,
@@ -86,7 +94,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
         heartbeats = new HeartbeatSender(env, stateTracker);
-        absentPeers = new AbsentPeers(env);
+        fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
         snapshotAcceptance = new SnapshotAcceptance(env, dialler, knownDepots);
         neighboursFound(List.of());
     }
@@ -128,6 +136,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         depotSwitch.tick();
         prefixes.trim(env.nowMillis());
         knownDepots.forgetLongAbsent();
+        if (fleetTracker != null) {
+            fleetTracker.tick(table.sessions(), stateTracker.state(), local.unsentWrites());
+        }
     }
 
     public void closeAll() {
@@ -151,8 +162,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
                 .toList();
     }
 
-    public List<ReplicaStatus.Absent> describeAbsent() {
-        return absentPeers.describe();
+    /** Empty on a train. */
+    public Optional<FleetTracker> fleetTracker() {
+        return Optional.ofNullable(fleetTracker);
     }
 
     /** The peer that a train gets the fleet's writes from. */
@@ -250,7 +262,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     public void onUp(Link link, Link.Handshake handshake) {
         Session session = table.sessionOf(link);
         env.report(new ReplicaEvent.LinkUp(link.name(), link.role(), link.version()));
-        absentPeers.returned(link.name());
+        fleetTracker().ifPresent(tracker -> tracker.onUp(session));
         noteIfDepot(link);
         depotSwitch.onUp(session);
         if (!env.causalContext(env.newest()).covers(handshake.common().yours())) {
@@ -271,16 +283,17 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public void onClosed(Link link, String reason) {
-        long undeliveredWrites = link.hasBeenUp() ? table.sessionOf(link).close() : 0;
+        Session session = link.hasBeenUp() ? table.sessionOf(link) : null;
+        long undeliveredWrites = session == null ? 0 : session.close();
         table.remove(link);
         diallerOf(link).onClosed(link, reason);
         depotSwitch.onClosed(link);
-        if (link.hasBeenUp()) {
+        if (session != null) {
             env.report(new ReplicaEvent.LinkDown(link.name(), reason));
             scrubber.onLinkClosed(link);
             noteIfDepot(link);
-            if (env.isDepot() && !table.isUp(link.name())) {
-                absentPeers.left(link, undeliveredWrites);
+            if (fleetTracker != null) {
+                fleetTracker.onClosed(session, undeliveredWrites, !table.isUp(link.name()));
             }
             publish();
         }
@@ -303,6 +316,13 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public void onComparison(Peer peer, Comparison message) {
         scrubber.on(peer, message);
+    }
+
+    @Override
+    public void onFleetNews(Session from, FleetNews news) {
+        fleetTracker()
+                .orElseThrow(() -> new MalformedException("a train takes no reports"))
+                .on(from, news);
     }
 
     @Override

@@ -3,6 +3,7 @@ package tideline.sync.wire;
 import static tideline.sync.wire.WireFields.bounded;
 import static tideline.sync.wire.WireFields.readEnum;
 import static tideline.sync.wire.WireFields.readMap;
+import static tideline.sync.wire.WireFields.readUpTo;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -43,15 +44,20 @@ import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
+import tideline.sync.wire.Message.Report;
+import tideline.sync.wire.Message.ReportWanted;
+import tideline.sync.wire.Message.ReportsHeld;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
 import tideline.sync.wire.Message.Revoked;
+import tideline.sync.wire.Message.RunsRelease;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.ReportChanges.Edition;
 
 /**
  * One link's messages as frames: a letter for the kind, then the fields in order.
@@ -191,6 +197,10 @@ public final class Codec {
             case TreePlace m -> m.writeTo(out.oneByte('n'));
             case HeldByDepots m -> m.map().writeChanges(sent.last, out.oneByte('o'));
             case Revoked m -> m.writeTo(out.oneByte('l'));
+            case RunsRelease m -> out.oneByte('v').string(m.version());
+            case Report m -> m.changes().writeTo(out.oneByte('t'));
+            case ReportsHeld m -> out.oneByte('u').list(m.editions(), Edition::writeTo);
+            case ReportWanted m -> m.held().writeTo(out.oneByte('w'));
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case End m -> out.oneByte('E').varLong(m.stream());
@@ -238,6 +248,10 @@ public final class Codec {
             case 'n' -> TreePlace.readFrom(in);
             case 'o' -> new HeldByDepots(readMap(received.last, in));
             case 'l' -> Revoked.readFrom(in);
+            case 'v' -> new RunsRelease(Sighting.readRelease(in));
+            case 't' -> new Report(ReportChanges.readFrom(in));
+            case 'u' -> new ReportsHeld(readUpTo(ReportChanges.MOST_REPORTS, Edition::readFrom, in));
+            case 'w' -> new ReportWanted(Edition.readFrom(in));
             case '.' -> new SnapshotSent(count(in));
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'E' -> new End(count(in));

@@ -228,6 +228,25 @@ public sealed interface Message {
     @Since(3)
     record WaitQuoted(long waitMillis, boolean needsSnapshot) implements Message {}
 
+    /** Tells a depot the version of the sender's release, as the link comes up. */
+    @Since(3)
+    record RunsRelease(String version) implements Message {}
+
+    /** Between depots, for their view of the whole fleet. */
+    sealed interface FleetNews extends Message {}
+
+    /** The sender's own, unasked, or the answer to a {@link ReportWanted}. */
+    @Since(3)
+    record Report(ReportChanges changes) implements FleetNews {}
+
+    /** What the sender could pass on from depots that the receiver has no link to. */
+    @Since(3)
+    record ReportsHeld(List<ReportChanges.Edition> editions) implements FleetNews {}
+
+    /** Asks for the changes that follow the edition that the sender holds. */
+    @Since(3)
+    record ReportWanted(ReportChanges.Edition held) implements FleetNews {}
+
     /** From the receiving end of a stream. Each {@link Request} numbers a new stream, and ends the one before. */
     sealed interface ToSource extends Message {
         long stream();

@@ -1,5 +1,8 @@
 package tideline.sync.wire;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
@@ -13,6 +16,14 @@ final class WireFields {
 
     static <E extends Enum<E>> E readEnum(ByteReader in, E[] values) {
         return values[(int) in.upTo(values.length - 1)];
+    }
+
+    static <T> List<T> readUpTo(int most, Function<ByteReader, T> readItem, ByteReader in) {
+        List<T> items = new ArrayList<>();
+        for (long left = in.upTo(most); left > 0; left--) {
+            items.add(readItem.apply(in));
+        }
+        return items;
     }
 
     static ClockMap readMap(ClockMap base, ByteReader in) {

@@ -1,7 +1,5 @@
 package tideline.server.api.admin;
 
-import static java.util.stream.Collectors.toMap;
-
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.time.Instant;
@@ -15,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
 import tideline.server.http.Response;
+import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 
@@ -68,7 +67,7 @@ public final class Metrics {
         answers.labelValues(Integer.toString(status)).inc();
     }
 
-    Response render(ReplicaStatus status, long usableBytes) {
+    Response render(ReplicaStatus status, @Nullable FleetView fleet, long usableBytes) {
         var out = new Scrape();
         health(status, out);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
@@ -79,6 +78,9 @@ public final class Metrics {
         }
         peers(status, out);
         versions(status, out);
+        if (fleet != null) {
+            FleetMetrics.write(fleet, out);
+        }
 
         process(out);
         return out.toResponse();
@@ -206,14 +208,6 @@ public final class Metrics {
                     Map.of(source, 1),
                     each -> each);
         }
-        Map<String, Long> absent = status.absent().stream()
-                .collect(toMap(ReplicaStatus.Absent::peer, ReplicaStatus.Absent::secondsUntilSnapshot));
-        out.gauges(
-                "absent_seconds_until_snapshot",
-                "Until an absent peer falls off the log.",
-                "peer",
-                absent,
-                each -> each);
     }
 
     private static void versions(ReplicaStatus status, Scrape out) {

@@ -51,7 +51,10 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
     }
 
     public Response prometheus() throws IOException {
-        return metrics.render(replica.status(), replica.storage().disk().usableBytes());
+        return metrics.render(
+                replica.status(),
+                replica.fleetView().orElse(null),
+                replica.storage().disk().usableBytes());
     }
 
     private void writeMap(String name, ClockMap map, JsonGenerator json) throws IOException {

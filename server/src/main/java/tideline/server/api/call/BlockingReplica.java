@@ -3,6 +3,7 @@ package tideline.server.api.call;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import tideline.server.net.ThreadedLoop;
 import tideline.sync.Replica;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ClockMaps;
+import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.WriteOutcome;
@@ -85,6 +87,14 @@ public final class BlockingReplica {
 
     public ReplicaStatus status() throws IOException {
         return ask(replica::status);
+    }
+
+    public Optional<FleetView> fleetView() throws IOException {
+        return ask(replica::fleetView);
+    }
+
+    public Optional<FleetView.Retirement> retire(String name) throws IOException {
+        return ask(() -> replica.retire(name));
     }
 
     public ClockMaps maps() throws IOException {

@@ -107,7 +107,12 @@ class BoundsTest extends Script {
             assertEquals(0, machine.status().log().leases());
             assertEquals(0, machine.process().store().openSnapshots());
             assertTrue(machine.sockets().size() <= 2);
-            assertTrue(machine.disk().list().size() <= 4, machine.disk().list()::toString);
+            List<String> files = new ArrayList<>(machine.disk().list());
+            if (depots.contains(machine)) {
+                // A depot also keeps its view of the fleet, which must not have grown with the tunnels.
+                assertTrue(files.remove("fleet") && machine.disk().readAll("fleet").length < 300);
+            }
+            assertTrue(files.size() <= 4, files::toString);
         }
     }
 

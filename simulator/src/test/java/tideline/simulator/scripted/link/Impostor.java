@@ -34,10 +34,16 @@ import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MembershipUpdate;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PeerStatus;
+import tideline.sync.wire.Message.Report;
+import tideline.sync.wire.Message.ReportWanted;
+import tideline.sync.wire.Message.ReportsHeld;
 import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.RunsRelease;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.ReportChanges;
+import tideline.sync.wire.Sighting;
 import tideline.sync.wire.UpstreamLag;
 
 /**
@@ -130,7 +136,7 @@ final class Impostor implements Connection {
     }
 
     private Message anyMessage() {
-        return switch (below(20)) {
+        return switch (below(23)) {
             case 0 -> below(4) > 0 ? announcement() : flag() ? hello() : new MembershipUpdate(membership());
             case 1, 2 -> new Heartbeat(signed(), signed(), signed(), wild(), wild(), status());
             case 3, 4 -> new Request(++ourStream, map(), map(), wild(), wild());
@@ -144,8 +150,42 @@ final class Impostor implements Connection {
             case 13, 14, 15 -> new Writes(theirStream, wild(), flag(), List.of(piece(loot.blocks(), nextBlock++)));
             case 16 -> new Offer(theirStream, wild(), map(), map(), flag() ? 0 : wild());
             case 17, 18 -> new Chunk(theirStream, wild(), piece(loot.chunks(), nextChunk++));
-            default -> new SnapshotSent(theirStream);
+            case 19 -> new SnapshotSent(theirStream);
+            default -> fleetNews();
         };
+    }
+
+    private Message fleetNews() {
+        return switch (below(6)) {
+            case 0 -> new RunsRelease(pick(List.of("9.9.9", "", "<b>")));
+            case 1 -> new ReportsHeld(List.of(edition(), edition()));
+            case 2 -> new ReportWanted(edition());
+            default ->
+                new Report(new ReportChanges(
+                        name(),
+                        edition(),
+                        flag() ? 0 : wild(),
+                        wild(),
+                        List.of(edition()),
+                        List.of(sighting(), sighting())));
+        };
+    }
+
+    private ReportChanges.Edition edition() {
+        return new ReportChanges.Edition(below(4) == 0 ? greeting.instance() : wild(), wild());
+    }
+
+    private Sighting sighting() {
+        return new Sighting(
+                name(),
+                pick(List.of(Sighting.Presence.values())),
+                signed(),
+                new Sighting.Build(pick(List.of(Role.values())), wild(), below(256), null),
+                new Sighting.Progress(pick(List.of(ReplicaState.values())), wild(), wild(), flag() ? name() : null));
+    }
+
+    private String name() {
+        return pick(List.of("impostor", "train-1", "depot-0", "depot-1"));
     }
 
     private Hello hello() {

@@ -56,6 +56,8 @@ class LinkFuzzTest {
         Impostor.Loot loot = loot(train, shared);
         for (var input = new ByteArrayInputStream(moves); input.available() > 0; ) {
             new Impostor(fleet, depot, loot, input).play();
+            // Whatever it was told of the fleet, it must still be able to describe it.
+            depot.status();
         }
 
         fleet.clients().write(depot, 1);

@@ -1,0 +1,109 @@
+package tideline.cli.data;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.reverseOrder;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tideline.client.FleetStatus;
+import tideline.client.FleetStatus.Entry;
+
+/** The fleet as a summary, and a table with the most urgent first. */
+final class FleetReport {
+    private static final List<String> HEADINGS =
+            List.of("REPLICA", "STANDING", "DEPOT", "RELEASE", "LAST HEARD", "LACKS", "UNSENT", "FALLS OFF THE LOG");
+
+    /** Most urgent first. */
+    private enum Standing {
+        SILENT,
+        UNCERTAIN,
+        BEHIND,
+        CURRENT;
+
+        static Standing of(Entry replica) {
+            if (replica.linked()) {
+                return replica.state().equals("current") ? CURRENT : BEHIND;
+            }
+            return replica.uncertain() ? UNCERTAIN : SILENT;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** A train that needs a snapshot anyway is less urgent than one that could still be spared it. */
+    private static final Comparator<Entry> URGENCY = comparing(Standing::of)
+            .thenComparing(replica -> replica.linked() || replica.unsentWrites() == 0)
+            .thenComparingLong(
+                    replica -> replica.secondsUntilSnapshot() instanceof Long left && left > 0 ? left : Long.MAX_VALUE)
+            .thenComparing(replica -> requireNonNullElse(replica.missingWrites(), 0L), reverseOrder());
+
+    private FleetReport() {}
+
+    static String describe(FleetStatus fleet, int mostRows) {
+        List<Entry> replicas = fleet.replicas();
+        var lines = new ArrayList<String>();
+        lines.add("As %s sees the fleet: %s".formatted(fleet.depot(), tally(replicas, Standing::of)));
+        lines.add("Releases: " + tally(replicas, replica -> "on " + release(replica)));
+        if (!fleet.unreportedDepots().isEmpty()) {
+            lines.add("WARNING: there is no news from %s, so any trains there may be missing or shown as last heard."
+                    .formatted(String.join(", ", fleet.unreportedDepots())));
+        }
+        lines.add("");
+        var rows = new ArrayList<>(List.of(HEADINGS));
+        replicas.stream().sorted(URGENCY).limit(mostRows).forEach(replica -> rows.add(cells(replica)));
+        lines.addAll(aligned(rows));
+        if (replicas.size() > mostRows) {
+            lines.add("and " + HumanText.count(replicas.size() - mostRows) + " more; --all lists them");
+        }
+        return String.join("\n", lines);
+    }
+
+    private static <K> String tally(List<Entry> replicas, Function<Entry, K> kind) {
+        return replicas.stream().collect(groupingBy(kind, TreeMap::new, counting())).entrySet().stream()
+                .map(total -> HumanText.count(total.getValue()) + " " + total.getKey())
+                .collect(joining(", "));
+    }
+
+    private static List<String> cells(Entry replica) {
+        return List.of(
+                replica.name(),
+                Standing.of(replica).toString(),
+                replica.depot(),
+                release(replica),
+                replica.linked() ? "now" : HumanText.duration(replica.lastSeenSeconds()) + " ago",
+                replica.linked() && replica.missingWrites() instanceof Long missing ? HumanText.count(missing) : "-",
+                HumanText.count(replica.unsentWrites()),
+                replica.secondsUntilSnapshot() instanceof Long left
+                        ? left > 0 ? "in " + HumanText.duration(left) : "needs a snapshot"
+                        : "-");
+    }
+
+    private static String release(Entry replica) {
+        return requireNonNullElse(replica.version(), "unknown");
+    }
+
+    private static List<String> aligned(List<List<String>> rows) {
+        String format = IntStream.range(0, HEADINGS.size())
+                .map(column -> rows.stream()
+                        .mapToInt(row -> row.get(column).length())
+                        .max()
+                        .orElseThrow())
+                .mapToObj(width -> "%-" + width + "s")
+                .collect(joining("  "));
+        return rows.stream()
+                .map(row -> format.formatted(row.toArray()).stripTrailing())
+                .toList();
+    }
+}

@@ -1,0 +1,32 @@
+package tideline.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every replica that any depot has met, as one depot knows them. {@code /openapi.json} describes each field.
+ *
+ * @param unreportedDepots those that the answering depot gets no news from
+ */
+public record FleetStatus(
+        String depot, @JsonProperty("unreported_depots") List<String> unreportedDepots, List<Entry> replicas) {
+
+    /** If it is not linked, the other fields are as last heard. */
+    public record Entry(
+            String name,
+            String role,
+            @Nullable String version,
+            @JsonProperty("link_version") int linkVersion,
+            boolean linked,
+            boolean uncertain,
+            String depot,
+            @Nullable String follows,
+            String state,
+            @JsonProperty("last_seen_seconds") long lastSeenSeconds,
+            @JsonProperty("unsent_writes") long unsentWrites,
+            @JsonProperty("missing_writes") @Nullable Long missingWrites,
+
+            @JsonProperty("seconds_until_snapshot") @Nullable
+            Long secondsUntilSnapshot) {}
+}

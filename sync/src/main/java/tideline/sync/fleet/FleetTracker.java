@@ -1,0 +1,181 @@
+package tideline.sync.fleet;
+
+import static tideline.sync.wire.Sighting.Presence.GONE;
+import static tideline.sync.wire.Sighting.Presence.LINKED;
+import static tideline.sync.wire.Sighting.Presence.RETIRED;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tideline.base.ReleaseVersion;
+import tideline.base.bytes.MalformedException;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+import tideline.sync.model.FleetView;
+import tideline.sync.model.FleetView.Retirement;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Message.FleetNews;
+import tideline.sync.wire.Message.Report;
+import tideline.sync.wire.ReportChanges;
+import tideline.sync.wire.Sighting;
+
+/** On a depot: keeps its own report true to its links, exchanges reports with other depots, and saves them all. */
+public final class FleetTracker {
+    /** Counts change all the time. Anything else is reported at the next tick. */
+    private static final long RECOUNT_MILLIS = 4_000;
+
+    /** How long a peer gets to send a report, before another that has offered it is asked. */
+    private static final long ANSWER_MILLIS = 2_000;
+
+    private final Environment env;
+    private final ReportTable table;
+    private final DepotReport own;
+    private final ReportFile file;
+    private final Roster roster;
+    private final Map<Session, ReportExchange> exchanges = new LinkedHashMap<>();
+    private final Map<Long, Long> askedMillis = new HashMap<>();
+
+    /** @param instance as in this run's greetings */
+    public FleetTracker(Environment env, long instance) {
+        this.env = env;
+        own = new DepotReport(env.name(), instance);
+        own.confirm(env.nowMillis());
+        table = new ReportTable(own);
+        file = new ReportFile(env, table);
+        roster = new Roster(env, table);
+        file.load();
+        review();
+    }
+
+    public void onUp(Session session) {
+        if (isReporting(session)) {
+            exchanges.put(
+                    session,
+                    new ReportExchange(
+                            env, table, session.link(), session.link().instance(), this::claim));
+        }
+    }
+
+    public void on(Session session, FleetNews news) {
+        ReportExchange exchange = exchanges.get(session);
+        MalformedException.unless(exchange != null, "only depots report on the fleet");
+        if (news instanceof Report(var changes)) {
+            askedMillis.remove(changes.edition().instance());
+        }
+        Objects.requireNonNull(exchange).on(news);
+    }
+
+    /** @param isLast false if there is another link to the same name */
+    public void onClosed(Session session, long undeliveredWrites, boolean isLast) {
+        exchanges.remove(session);
+        if (isLast && isNews(session)) {
+            own.put(LinkObserver.sight(session, GONE, undeliveredWrites));
+        }
+    }
+
+    public void tick(List<Session> sessions, ReplicaState state, long unsentWrites) {
+        observeSelf(sessions, state, unsentWrites);
+        // Of two links to one name the later counts, since it is to the instance that is still running.
+        Map<String, Session> byName = new LinkedHashMap<>();
+        sessions.forEach(session -> byName.put(session.link().name(), session));
+        byName.values().forEach(this::observe);
+        review();
+        askedMillis.values().removeIf(millis -> env.nowMillis() - millis >= ANSWER_MILLIS);
+        exchanges.forEach((session, exchange) -> exchange.tick(LinkObserver.isHeard(session)));
+        file.saveIfDue();
+    }
+
+    /** Once the links have closed, so that the file says when they did. */
+    public void stop(Runnable then) {
+        own.confirm(env.nowMillis());
+        file.save(then);
+    }
+
+    public FleetView view() {
+        return roster.view();
+    }
+
+    /** Takes a replica off every depot's list, until it links again. */
+    public Retirement retire(String name) {
+        if (!(roster.latestOf(name) instanceof Roster.Entry entry)) {
+            return Retirement.NOT_LISTED;
+        }
+        if (entry.isLinked()) {
+            return Retirement.STILL_LINKED;
+        }
+        own.put(entry.sighting().as(RETIRED, env.nowMillis()));
+        return Retirement.RETIRED;
+    }
+
+    private void observeSelf(List<Session> sessions, ReplicaState state, long unsentWrites) {
+        long missing = sessions.stream()
+                .mapToLong(session -> session.inbound().missingWrites())
+                .max()
+                .orElse(0);
+        var build =
+                new Sighting.Build(Role.DEPOT, own.instance(), env.settings().linkVersion(), ReleaseVersion.CURRENT);
+        var progress = LinkObserver.progress(state, missing, unsentWrites, null);
+        note(new Sighting(env.name(), LINKED, env.nowMillis(), build, progress), true);
+    }
+
+    private void observe(Session session) {
+        long missing = session.outbound().missingWrites();
+        if (!LinkObserver.isHeard(session)) {
+            if (isNews(session)) {
+                own.put(LinkObserver.sight(session, GONE, missing));
+            }
+        } else if (session.heard().heartbeat() != null) {
+            // A depot reports its own progress. All its peers need not repeat that to each other.
+            note(LinkObserver.sight(session, LINKED, missing), !isReporting(session));
+        }
+    }
+
+    private void note(Sighting now, boolean progressMatters) {
+        Sighting before = own.sightingOf(now.name());
+        if (before == null
+                || !before.isLinked()
+                || !before.build().equals(now.build())
+                || (progressMatters && hasMoved(before, now))) {
+            own.put(now);
+        }
+    }
+
+    private static boolean hasMoved(Sighting before, Sighting now) {
+        return before.progress().state() != now.progress().state()
+                || (!before.progress().equals(now.progress())
+                        && now.heardMillis() - before.heardMillis() >= RECOUNT_MILLIS);
+    }
+
+    /** Whether the end of this link has yet to be reported. */
+    private boolean isNews(Session session) {
+        Sighting before = own.sightingOf(session.link().name());
+        return before == null
+                || before.isLinked()
+                || before.heardMillis() < session.link().heardMillis();
+    }
+
+    private void review() {
+        Map<Long, Long> heardMillis = new HashMap<>();
+        exchanges.keySet().stream()
+                .filter(LinkObserver::isHeard)
+                .forEach(session -> heardMillis.put(session.link().instance(), session.heardMillis()));
+        table.review(heardMillis.keySet());
+        for (DepotReport report : table.all()) {
+            if (table.isLive(report)) {
+                report.confirm(heardMillis.getOrDefault(report.instance(), env.nowMillis()));
+            }
+        }
+    }
+
+    private boolean claim(long instance) {
+        return askedMillis.size() < ReportChanges.MOST_REPORTS
+                && askedMillis.putIfAbsent(instance, env.nowMillis()) == null;
+    }
+
+    private static boolean isReporting(Session session) {
+        return session.isDepot() && session.link().canTake(Report.class);
+    }
+}

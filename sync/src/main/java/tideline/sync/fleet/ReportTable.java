@@ -1,0 +1,163 @@
+package tideline.sync.fleet;
+
+import static java.util.Comparator.comparing;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.model.Role;
+import tideline.sync.wire.ReportChanges;
+import tideline.sync.wire.ReportChanges.Edition;
+import tideline.sync.wire.Sighting;
+
+/**
+ * Every report that a depot holds. As in link-state routing, a report is <em>live</em> while a chain of reported links
+ * leads to its depot from here, so a depot's death is noticed with no message at rest to say that it is alive.
+ */
+final class ReportTable {
+    /** Enough for each of 2,400 replicas to have met each of 60 depots. */
+    private static final int MOST_SIGHTINGS = 150_000;
+
+    private final DepotReport own;
+    private final Map<Long, DepotReport> byInstance = new LinkedHashMap<>();
+    private Set<Long> linkedDepots = Set.of();
+    private Set<Long> live;
+
+    /** For each run that another has inherited from, the sequence up to which it did. */
+    private final Map<Long, Long> replaced = new HashMap<>();
+
+    private int size;
+    private long changes;
+    private long changesReviewed = -1;
+
+    ReportTable(DepotReport own) {
+        this.own = own;
+        byInstance.put(own.instance(), own);
+        live = Set.of(own.instance());
+    }
+
+    DepotReport own() {
+        return own;
+    }
+
+    Collection<DepotReport> all() {
+        return byInstance.values();
+    }
+
+    @Nullable
+    DepotReport get(long instance) {
+        return byInstance.get(instance);
+    }
+
+    long sequenceOf(long instance) {
+        return get(instance) instanceof DepotReport report ? report.sequence() : 0;
+    }
+
+    boolean isLive(DepotReport report) {
+        return live.contains(report.instance());
+    }
+
+    /** Whether it is the report of this depot or of one that is linked to it, which no third may speak for. */
+    boolean isFirstHand(long instance) {
+        return instance == own.instance() || linkedDepots.contains(instance);
+    }
+
+    /** Whether this edition would add nothing. A clone inherits from a run that may well go on. */
+    boolean holds(Edition edition) {
+        return edition.sequence() <= sequenceOf(edition.instance())
+                || (!live.contains(edition.instance()) && isReplaced(edition));
+    }
+
+    /** Grows with every change to any report, or to which are live. */
+    long changes() {
+        return changes + own.sequence();
+    }
+
+    /** Returns false if they follow changes that are not here. */
+    boolean apply(ReportChanges news, long sentMillis) {
+        long instance = news.edition().instance();
+        if (news.after() > sequenceOf(instance)) {
+            return false;
+        }
+        if (news.after() == 0) {
+            byInstance.put(instance, new DepotReport(news.depot(), instance));
+        }
+        DepotReport report = Objects.requireNonNull(get(instance));
+        report.apply(news, sentMillis);
+        changes++;
+        size += news.sightings().size();
+        if (size > MOST_SIGHTINGS || byInstance.size() > ReportChanges.MOST_REPORTS) {
+            trim();
+        }
+        return true;
+    }
+
+    /** Works out which reports are live, and drops those of runs that have ended and been inherited from. */
+    void review(Set<Long> nowLinked) {
+        if (changesReviewed == changes() && nowLinked.equals(linkedDepots)) {
+            return;
+        }
+        linkedDepots = nowLinked;
+        live = reachable();
+        noteReplaced();
+        for (DepotReport report : List.copyOf(all())) {
+            if (!isLive(report) && report.depot().equals(own.depot()) && !isReplaced(report.edition())) {
+                own.inherit(report);
+                replaced.put(report.instance(), report.sequence());
+            }
+        }
+        all().removeIf(report -> !isLive(report) && isReplaced(report.edition()));
+        changes++;
+        changesReviewed = changes();
+    }
+
+    private boolean isReplaced(Edition edition) {
+        return edition.sequence() <= replaced.getOrDefault(edition.instance(), 0L);
+    }
+
+    private void noteReplaced() {
+        replaced.clear();
+        all().stream()
+                .flatMap(DepotReport::inherited)
+                .forEach(edition -> replaced.merge(edition.instance(), edition.sequence(), Math::max));
+    }
+
+    private Set<Long> reachable() {
+        Set<Long> reached = new HashSet<>(Set.of(own.instance()));
+        Deque<Long> frontier = new ArrayDeque<>(linkedDepots);
+        reached.addAll(linkedDepots);
+        while (!frontier.isEmpty()) {
+            if (get(frontier.remove()) instanceof DepotReport report) {
+                report.sightings()
+                        .filter(Sighting::isLinked)
+                        .map(Sighting::build)
+                        .filter(build -> build.role() == Role.DEPOT && reached.add(build.instance()))
+                        .forEach(build -> frontier.add(build.instance()));
+            }
+        }
+        return reached;
+    }
+
+    /** Drops those that are not live, oldest first, and then the largest. Only made-up reports can be so many. */
+    private void trim() {
+        size = all().stream().mapToInt(DepotReport::size).sum();
+        while (size > MOST_SIGHTINGS || byInstance.size() > ReportChanges.MOST_REPORTS) {
+            DepotReport dropped = Collections.max(
+                    all(),
+                    comparing((DepotReport report) -> report != own)
+                            .thenComparing(report -> !isLive(report))
+                            .thenComparingLong(report -> isLive(report) ? report.size() : -report.confirmedMillis()));
+            byInstance.remove(dropped.instance());
+            size -= dropped.size();
+        }
+    }
+}
