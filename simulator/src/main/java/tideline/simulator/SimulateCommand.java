@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.simulator.model.Milestone;
+import tideline.simulator.run.FleetViewCost;
 import tideline.simulator.run.RailwayDay;
 import tideline.simulator.run.SeedBatch;
 import tideline.simulator.run.Simulation;
@@ -50,6 +51,12 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--speed-up", description = "Divides the railway day's outages and retention.")
     int speedUp = 1;
 
+    @Option(
+            names = "--view-cost",
+            paramLabel = "REPLICAS",
+            description = "Instead of random faults, count what the view of a fleet of this size adds to its links.")
+    int viewedReplicas;
+
     private final ObjectMapper json = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     @Override
@@ -60,6 +67,14 @@ public final class SimulateCommand implements Callable<Integer> {
             System.err.println("seed " + firstSeed);
             RailwayDay.Report report = new RailwayDay(firstSeed, speedUp, System.err::println).run(replicas);
             System.out.println(json.writeValueAsString(report));
+            return 0;
+        }
+        if (viewedReplicas > 0) {
+            System.err.println("seed " + firstSeed);
+            new FleetViewCost(
+                            firstSeed,
+                            phase -> System.out.println(json.valueToTree(phase).toString()))
+                    .run(viewedReplicas);
             return 0;
         }
         if (count == 1) {

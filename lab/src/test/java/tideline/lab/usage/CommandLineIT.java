@@ -64,6 +64,16 @@ class CommandLineIT {
     }
 
     @Test
+    void theFleetNamesTheReleaseThatTheCommandAndTheStatusDo() throws Exception {
+        String version = tideline("--version").out().strip();
+
+        assertTrue(version.matches("[0-9]+\\.[0-9]+\\.[0-9]+.*"), version);
+        assertEquals(version, client.status().path("version").asText());
+        assertTrue(tideline("fleet").out().contains("Releases: 1 on " + version));
+        assertEquals(1, tideline("fleet", "--retire", "nobody").exitCode());
+    }
+
+    @Test
     void queriesPageCountAndWatchThroughAnIndex() throws Exception {
         record Fault(int line, int severity) {}
         Records<Fault> faults = client.records("faults", Fault.class);

@@ -28,14 +28,7 @@ public final class RailwayDay {
     record Return(int trains, long missedWrites, long snapshots, long meanMillis, long slowestMillis) {}
 
     public record Report(
-            int replicas,
-            int speedUp,
-            int writes,
-            long steps,
-            long simulatedSeconds,
-            Return storm,
-            Return evening,
-            FleetViewCost.Traffic traffic) {}
+            int replicas, int speedUp, int writes, long steps, long simulatedSeconds, Return storm, Return evening) {}
 
     private static final int REPLICAS_TO_A_DEPOT = 40;
     private static final Duration RETENTION = Duration.ofHours(6);
@@ -57,7 +50,6 @@ public final class RailwayDay {
 
     /** @throws Violation if a check fails */
     public Report run(int replicas) {
-        var cost = new FleetViewCost(fleet);
         build(replicas);
         fleet.converge();
         fleet.machines().forEach(machine -> fleet.clients().write(machine, 1));
@@ -74,14 +66,7 @@ public final class RailwayDay {
                 evening.snapshots());
         int writes = fleet.clients().saved().size();
         return new Report(
-                replicas,
-                speedUp,
-                writes,
-                fleet.timeline().steps(),
-                fleet.nowMillis() / 1000,
-                storm,
-                evening,
-                cost.soFar());
+                replicas, speedUp, writes, fleet.timeline().steps(), fleet.nowMillis() / 1000, storm, evening);
     }
 
     private void build(int replicas) {

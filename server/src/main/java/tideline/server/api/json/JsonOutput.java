@@ -11,6 +11,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.server.http.Response;
 import tideline.sync.model.ReplicaStatus;
@@ -28,6 +29,18 @@ public final class JsonOutput {
             .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
             .recyclerPool(JsonRecyclerPools.newBoundedPool(64))
             .build();
+
+    private record Member(String name, RecordComponent component) {}
+
+    /** The list of a whole fleet has thousands of records of one class. */
+    private static final ClassValue<List<Member>> MEMBERS = new ClassValue<>() {
+        @Override
+        protected List<Member> computeValue(Class<?> type) {
+            return Stream.of(type.getRecordComponents())
+                    .map(component -> new Member(snakeCase(component.getName()), component))
+                    .toList();
+        }
+    };
 
     public interface Content {
         void writeTo(JsonGenerator json) throws IOException;
@@ -66,13 +79,14 @@ public final class JsonOutput {
     }
 
     private static void writeMembers(JsonGenerator json, String prefix, Record record) throws IOException {
-        for (RecordComponent component : record.getClass().getRecordComponents()) {
+        for (Member member : MEMBERS.get(record.getClass())) {
+            RecordComponent component = member.component();
             try {
                 Object value = component.getAccessor().invoke(record);
                 if (component.getAnnotation(ReplicaStatus.Inlined.class) instanceof ReplicaStatus.Inlined inlined) {
                     writeMembers(json, inlined.prefix(), (Record) value);
                 } else {
-                    json.writeFieldName(prefix + snakeCase(component.getName()));
+                    json.writeFieldName(prefix + member.name());
                     writeValue(json, value);
                 }
             } catch (ReflectiveOperationException e) {

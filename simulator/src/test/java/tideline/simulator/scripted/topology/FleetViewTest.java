@@ -178,7 +178,8 @@ class FleetViewTest extends Script {
         assertEquals(List.of(), news);
         assertArrayEquals(saved, depots.get(1).disk().readAll("fleet"));
         // The clone itself takes its namesake for its own past, which is a documented limit.
-        depots.subList(0, 3).forEach(depot -> assertTrue(member(viewAt(depot), "train-1").linked()));
+        depots.subList(0, 3)
+                .forEach(depot -> assertTrue(member(viewAt(depot), "train-1").linked()));
     }
 
     @RepeatedTest(SEEDS)
