@@ -1,0 +1,27 @@
+# Checks the alerts about the fleet, with only depots scraped: promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'tideline_fleet_replicas{instance="depot-1", standing="silent"}', values: 1x5 }
+      - { series: 'tideline_fleet_replicas{instance="depot-2", standing="silent"}', values: 2x5 }
+      # Both depots miss train-1.
+      - { series: 'tideline_fleet_silent_seconds{instance="depot-1", replica="train-1"}', values: 20000+60x5 }
+      - { series: 'tideline_fleet_silent_seconds{instance="depot-2", replica="train-1"}', values: 20000+60x5 }
+      - { series: 'tideline_fleet_unsent_writes{instance="depot-1", replica="train-1"}', values: 7x5 }
+      - { series: 'tideline_fleet_seconds_until_snapshot{instance="depot-1", replica="train-1"}', values: 600x5 }
+      # Only depot-2, which is cut off, misses train-2.
+      - { series: 'tideline_fleet_silent_seconds{instance="depot-2", replica="train-2"}', values: 20000+60x5 }
+      - { series: 'tideline_fleet_unsent_writes{instance="depot-2", replica="train-2"}', values: 3x5 }
+      - { series: 'tideline_fleet_seconds_until_snapshot{instance="depot-2", replica="train-2"}', values: 600x5 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: TidelineWritesOnOneDiskOnly
+        exp_alerts:
+          - exp_labels: { replica: train-1, severity: ticket }
+            exp_annotations: { summary: train-1 went silent with 7 writes that no depot had. Do not wipe or retire it. }
+      - eval_time: 5m
+        alertname: TidelineTrainFallingOffTheLog
+        exp_alerts:
+          - exp_labels: { replica: train-1, severity: ticket }
+            exp_annotations: { summary: train-1 will need a snapshot unless it links within 10m 0s. }
