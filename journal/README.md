@@ -53,6 +53,7 @@ What older pages call a *removal* is now a tombstone.
 - [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](../docs/fleet.md).
 - [Scheduling a depot's link](depot-link.md)
 - [Trains that serve trains](neighbours.md)
+- [Seeing the whole fleet from any depot](fleet-view.md)
 
 ## Queries
 

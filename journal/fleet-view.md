@@ -1,0 +1,50 @@
+# Seeing the whole fleet from any depot
+
+**The problem.** A depot knew only its own links, and only since it had started. An outsider who followed the runbook found three wrong answers. After a depot's restart its page said "0 silent" while a train was missing.
+A train that had moved to another depot was shown as silent. And the alert for writes that are on one disk had to scrape the very train that was offline.
+
+The view had to be right within 10 s, outlast restarts, stay out of the records, and add under 5% to the depots' links at 60 depots. [docs/fleet-view.md](../docs/fleet-view.md) describes what was built.
+
+## The designs
+
+Only the last was built. The others were rejected on paper, for these reasons.
+
+| design | why not |
+|---|---|
+| A record for each replica | It would change exports and digests, an idle fleet would log for ever, and the news would queue behind the very backlog that it describes. |
+| Ask every depot when an operator asks | A dead depot's trains vanish just when they matter, and a chain of depots needs routing all the same. |
+| One entry for each replica, where the latest sighting wins | "Latest" needs a common clock. With ages in its place, each hop's delay makes a sighting look newer, so a stale one can circle for ever. |
+| Reports that are flooded down the tree of streams | The tree is mended only when writes fail to arrive, so an idle fleet may be a forest. A depot of release 0.1.0 would cut it too. |
+| A periodic beat in each report, to show that its depot lives | It costs bytes at rest, in proportion to the square of the number of depots. |
+| A report for each depot's *name*, with a saved sequence number | A wiped or restored depot starts below what its peers hold, and a clone outbids its original for ever. |
+| **A report for each *run* of a depot, sent straight to its peers, and live while reported links lead to it** | |
+
+Two ideas made the winner small. Liveness is worked out and never announced, as in link-state routing, so nothing is sent at rest. And a restart, a wiped disk, an old disk and a clone are one case: a new run inherits whatever
+report bears its name and is not live.
+
+A link is reported as gone after 5 s of silence, although it ends only after 10 s. Waiting for that would have used up the whole allowance.
+
+## What it costs
+
+`bin/tideline simulate --view-cost 2400 --seed 81723`, run once, as this page was added: 60 depots that all link to each other, and 2,340 trains. The whole run has one write, so the other traffic is nearly all heartbeats.
+Bytes are those that all depots sent and received, without framing or TLS.
+
+| phase | seconds | the view's bytes | all other bytes | added | the view, for each depot |
+|---|---|---|---|---|---|
+| the whole fleet starts | 20 | 29,848,786 | 37,800,432 | 79% | 199 kbit/s |
+| at rest | 10 | 0 | 3,490,840 | 0% | 0 |
+| 700 trains lose their signal | 20 | 2,394,220 | 12,155,004 | 20% | 16 kbit/s |
+| they return within a minute | 70 | 6,163,674 | 40,495,167 | 15% | 12 kbit/s |
+| a depot restarts | 20 | 1,817,795 | 7,915,866 | 23% | 12 kbit/s |
+
+So **in a fleet that writes nothing, a burst of changes is over the 5% while it lasts.** A working depot [sends 87 Mbit/s](../docs/fleet.md#what-a-replica-costs-as-the-fleet-grows), against which the worst row is 0.2%, and the storm 0.02%.
+
+That run leaves out one cost of a busy fleet, in which every train's count of unsent writes differs at every look. Counts are reported every 4 s at most, and a sighting takes about 29 bytes. By that arithmetic, and not by measurement,
+the most that they can add is 2 × 2,400 × 29 bytes in 4 s, which is 280 kbit/s for each depot, or 0.3%.
+
+With real processes, a train that was frozen at one depot showed as not linked at the next after 5.1 s. The file for 2,400 replicas, each of which had met one depot, had 154 KB.
+
+## What went wrong
+
+- The first plan was to measure in the railway day, which takes over an hour at this size. The phases above take three minutes.
+- A clone does not see its original's trains, because the depots between them keep one sighting for each name. The test of clones found that, and it stays as a limit.
