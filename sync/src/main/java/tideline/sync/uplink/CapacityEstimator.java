@@ -23,6 +23,9 @@ final class CapacityEstimator {
     /** With a total below this share of the capacity, the link has room. */
     private static final double ROOMY_SHARE = 0.8;
 
+    /** With a total below this share of the capacity, the link is mostly idle. */
+    private static final double IDLE_SHARE = 0.25;
+
     /** Once the link is full with this many times more transfers than at the last probe, the next comes early. */
     private static final double DOUBTFUL_GROWTH = 6;
 
@@ -76,7 +79,7 @@ final class CapacityEstimator {
         } else if (hasFewer && !hasRoom && sample.typical() > NOISE * uncrowdedRate) {
             // Fewer transfers still fill the link, so fewer yet may be faster yet.
             periodsUntilProbe = 0;
-        } else if (periodsUntilProbe <= -LONGEST_PROBE_PERIODS) {
+        } else if (isProbeOver(sample)) {
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
         } else if (crowdedPeriods >= CAPACITY_PERIODS && sample.load() > DOUBTFUL_GROWTH * uncrowdedLoad) {
             // The first transfers of a storm may have been slow for want of data, or of a warm start.
@@ -126,6 +129,12 @@ final class CapacityEstimator {
     /** Whether one transfer might take the whole link if it were alone, for all that is known. */
     boolean mayOneFillIt() {
         return isProbing() || capacity() < 2 * uncrowdedRate;
+    }
+
+    /** A probe whose few places went to slow links has emptied the link, and can learn nothing by keeping it so. */
+    private boolean isProbeOver(Sample sample) {
+        return periodsUntilProbe <= -LONGEST_PROBE_PERIODS
+                || (periodsUntilProbe < 0 && sample.total() < IDLE_SHARE * capacity());
     }
 
     private Sample last() {
