@@ -72,7 +72,9 @@ final class CapacityEstimator {
         boolean hadRoom = hasRoom;
         hasRoom = hasFewer && sample.total() < ROOMY_SHARE * capacity();
         periodsUntilProbe--;
-        if (sample.load() < NOISE || (hasRoom && hadRoom)) {
+        // For one period, a transfer only seems alone while the end of another, which counts as urgent, goes out.
+        boolean isAlone = sample.load() < NOISE && (isProbing() || before.load() < NOISE);
+        if (isAlone || (hasRoom && hadRoom)) {
             uncrowdedRate = Math.max(sample.typical(), before.typical());
             uncrowdedLoad = sample.load();
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
