@@ -26,7 +26,7 @@ A link is reported as gone after 5 s of silence, although it ends only after 10 
 
 ## What it costs
 
-`bin/tideline simulate --view-cost 2400 --seed 81723`, run once, as this page was added: 60 depots that all link to each other, and 2,340 trains. The whole run has one write, so the other traffic is nearly all heartbeats.
+`bin/tideline simulate --view-cost 2400 --seed 81723`, run once, on `3808e0d` before it was rebased: 60 depots that all link to each other, and 2,340 trains. The whole run has one write, so the other traffic is nearly all heartbeats.
 Bytes are those that all depots sent and received, without framing or TLS.
 
 | phase | seconds | the view's bytes | all other bytes | added | the view, for each depot |
@@ -47,4 +47,16 @@ With real processes, a train that was frozen at one depot showed as not linked a
 ## What went wrong
 
 - The first plan was to measure in the railway day, which takes over an hour at this size. The phases above take three minutes.
+- One more message in each handshake gave every simulated seed another run, and two cases of `DepotLinkTest` failed. They had passed by the luck of their one seed, and each showed a real fault in the depot's scheduling.
+  - A probe whose few places went to slow trains kept the link nearly idle for its whole length. It now ends at once (`9ec28d8`).
+  - While one backlog's end went out as urgent, the other seemed alone, and its half of the link was taken for its full rate. Twice too many then ran for half a minute. It now takes two such periods (`8610170`).
+
+  | the case, run with more seeds | limit | before | after |
+  |---|---|---|---|
+  | trains on slow links hold up nobody: runs of 48 over the limit | 34 s | 12 | 9 |
+  | the same: the worst run | 34 s | 50.9 s | 50.2 s |
+  | a long gap is not passed over: the worst of 12 runs | 80 s | 80.3 s | 69.8 s |
+  | the same: the median | | 60.4 s | 60.8 s |
+
+  The first case's "before" also lacks `47b5e3c` and `e36e6ad`. Without those two, the first mend alone gave 6 of 48. So that case still holds for only four seeds in five. Neither mend has been measured on real machines.
 - A clone does not see its original's trains, because the depots between them keep one sighting for each name. The test of clones found that, and it stays as a limit.
