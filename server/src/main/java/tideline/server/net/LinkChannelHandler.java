@@ -34,7 +34,11 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
         void firstFrameCame();
 
+        /** Before the first frame, one end would not have the other. */
         void refused(String reason);
+
+        /** Before the first frame, the link was cut or fell silent. */
+        void lost();
     }
 
     interface CertificateCheck {
@@ -94,7 +98,7 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
     public void channelActive(ChannelHandlerContext context) {
         Runnable giveUp = () -> {
             if (!spoken) {
-                fail("the peer said nothing in time");
+                lose("the peer said nothing in time");
             }
         };
         var timer = channel.eventLoop().schedule(giveUp, FIRST_FRAME_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -111,8 +115,13 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
             if (failure == null && channel.isActive() && !connection.isClosed()) {
                 channel.pipeline().addFirst(new LingeringClose());
             }
-            String reason = describe(handshake.cause());
-            fail(TlsFailures.explain(handshake.cause()) == null ? "the TLS handshake failed: " + reason : reason);
+            Throwable cause = handshake.cause();
+            if (TlsFailures.isOutage(cause)) {
+                lose("the link was cut, or fell silent, before TLS was set up");
+            } else {
+                String preface = TlsFailures.explain(cause) == null ? "the TLS handshake failed: " : "";
+                refuse(preface + describe(cause));
+            }
         } else if (event instanceof SslHandshakeCompletionEvent) {
             var session = channel.pipeline().get(SslHandler.class).engine().getSession();
             var theirs = (X509Certificate) session.getPeerCertificates()[0];
@@ -130,7 +139,7 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
                 certificateCheck.requireStillGood(admittedWith);
             }
         } catch (CertificateException e) {
-            channel.eventLoop().execute(() -> fail(describe(e)));
+            channel.eventLoop().execute(() -> refuse(describe(e)));
         }
     }
 
@@ -148,7 +157,11 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        fail(describe(cause));
+        if (TlsFailures.isOutage(cause)) {
+            lose(describe(cause));
+        } else {
+            refuse(describe(cause));
+        }
     }
 
     @Override
@@ -197,9 +210,17 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
         channel.config().setAutoRead(true);
     }
 
-    private void fail(String reason) {
+    private void refuse(String reason) {
+        fail(reason, () -> observer.refused(reason));
+    }
+
+    private void lose(String reason) {
+        fail(reason, observer::lost);
+    }
+
+    private void fail(String reason, Runnable ifBeforeFirstFrame) {
         if (failure == null && !spoken && !connection.isClosed()) {
-            observer.refused(reason);
+            ifBeforeFirstFrame.run();
         }
         failure = Objects.requireNonNullElse(failure, reason);
         channel.close();

@@ -145,6 +145,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
                     public void refused(String reason) {
                         complain(channel, reason);
                     }
+
+                    @Override
+                    public void lost() {
+                        countQuietly();
+                    }
                 });
         handler.install();
         links.put(channel, handler);
@@ -167,6 +172,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
     private synchronized void forgetStranger(Channel channel) {
         strangers.remove(channel);
+    }
+
+    /** An outage is routine for a train, whose status has the reason for each depot. */
+    private synchronized void countQuietly() {
+        refusals++;
     }
 
     /** Now and then only, or a stranger could fill the disk with our log. */

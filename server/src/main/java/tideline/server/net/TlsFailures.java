@@ -1,6 +1,8 @@
 package tideline.server.net;
 
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.Locale;
 import java.util.Objects;
@@ -12,6 +14,16 @@ final class TlsFailures {
     private static final String REFUSED = "it refuses this replica's certificate";
 
     private TlsFailures() {}
+
+    /** Whether the network is to blame, as in a tunnel, and not what either end said. */
+    static boolean isOutage(Throwable failure) {
+        if (failure instanceof SSLException) {
+            // Netty wraps the failure of a write to the socket.
+            return failure instanceof SslHandshakeTimeoutException
+                    || (failure.getCause() instanceof IOException cause && isOutage(cause));
+        }
+        return failure instanceof IOException;
+    }
 
     /** Null if there is nothing better to say than the failure's own message. */
     static @Nullable String explain(Throwable failure) {
