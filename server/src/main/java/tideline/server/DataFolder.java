@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -65,7 +66,7 @@ public final class DataFolder implements Closeable {
     /** Opens the folder of the replica with this name, and sets it up if it is new. */
     public static DataFolder open(Path path, String name) throws StartupException {
         try {
-            var folder = new DataFolder(Files.createDirectories(path).toRealPath());
+            var folder = new DataFolder(createIfAbsent(path).toRealPath());
             try {
                 folder.claim(name);
                 return folder;
@@ -154,6 +155,15 @@ public final class DataFolder implements Closeable {
         Files.createDirectories(store());
         // Nothing in the log is durable until the folders above it are.
         force(path);
+    }
+
+    /** It will hold every record, so only its owner may enter. One that the operator made is left as it is. */
+    private static Path createIfAbsent(Path path) throws IOException {
+        if (Files.isDirectory(path)) {
+            return path;
+        }
+        return Files.setPosixFilePermissions(
+                Files.createDirectories(path), PosixFilePermissions.fromString("rwx------"));
     }
 
     private void writeIdentity(String name) throws IOException {

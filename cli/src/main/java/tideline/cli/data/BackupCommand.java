@@ -1,7 +1,5 @@
 package tideline.cli.data;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.base.disk.FileDisk;
 import tideline.client.Tideline;
@@ -19,23 +18,23 @@ public final class BackupCommand extends DataCommand {
     @Parameters(paramLabel = "FILE", description = "Appears only once the backup is whole, checked and on disk.")
     private Path file = Path.of("");
 
+    @Option(names = "--overwrite", description = "Replace FILE if it exists.")
+    private boolean overwrite;
+
     private record Result(String replica, String state, String file, long bytes) {}
 
     @Override
     ExitCode run(Tideline replica) throws IOException {
         String state = replica.status().path("state").asText();
-        Path partial = Path.of(file + ".partial");
-        try {
-            String name = download(replica, PrivateFile.create(partial));
-            Files.move(partial, file, ATOMIC_MOVE);
+        try (var output = new OutputFile(file, overwrite)) {
+            String name = download(replica, output.partial());
+            output.finish();
             new FileDisk(Objects.requireNonNull(file.toAbsolutePath().getParent())).syncFolder();
             long bytes = Files.size(file);
             print(
                     new Result(name, state, file.toString(), bytes),
                     "saved %s, which is %s, to %s (%s)".formatted(name, state, file, HumanText.bytes(bytes)));
             return ExitCode.DONE;
-        } finally {
-            Files.deleteIfExists(partial);
         }
     }
 

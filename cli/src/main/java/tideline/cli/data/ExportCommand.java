@@ -1,7 +1,5 @@
 package tideline.cli.data;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -9,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.client.Json;
 import tideline.client.Tideline;
@@ -21,23 +20,23 @@ public final class ExportCommand extends ReadCommand {
             description = "Appears only once the export is whole. Default: standard output.")
     private @Nullable Path file;
 
+    @Option(names = "--overwrite", description = "Replace FILE if it exists.")
+    private boolean overwrite;
+
     @Override
     ExitCode read(Tideline replica) throws IOException {
         if (file == null) {
             copy(replica, out);
             return ExitCode.DONE;
         }
-        Path partial = Path.of(file + ".partial");
-        try {
+        try (var output = new OutputFile(file, overwrite)) {
             long records;
-            try (Writer lines = Files.newBufferedWriter(PrivateFile.create(partial))) {
+            try (Writer lines = Files.newBufferedWriter(output.partial())) {
                 records = copy(replica, lines);
             }
-            Files.move(partial, file, ATOMIC_MOVE);
+            output.finish();
             print(Map.of("records", records), "exported " + HumanText.count(records) + " records to " + file);
             return ExitCode.DONE;
-        } finally {
-            Files.deleteIfExists(partial);
         }
     }
 

@@ -40,6 +40,8 @@ import tideline.sync.model.SyncTuning;
                 + " that from the config file. With neither --tls nor --insecure, only loopback addresses are used.")
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options
 public final class ServeCommand implements Callable<Integer> {
+    public static final String DEFAULT_HTTP = "127.0.0.1:7400";
+
     private static final Duration MIN_PERIOD = Duration.ofSeconds(10);
 
     @Spec
@@ -55,7 +57,7 @@ public final class ServeCommand implements Callable<Integer> {
     Path data;
 
     @Option(names = "--http", paramLabel = "HOST:PORT", description = "For clients (default: 127.0.0.1:7400).")
-    String http = "127.0.0.1:7400";
+    String http = DEFAULT_HTTP;
 
     @Option(
             names = "--listen",

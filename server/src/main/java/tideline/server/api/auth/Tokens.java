@@ -50,21 +50,27 @@ public final class Tokens {
         return new Tokens(Map.of(), policy);
     }
 
-    /** Reads lines such as {@code write SECRET}. Blank lines and those that start with '#' are skipped. */
     public static Tokens read(Path file) throws IOException {
         Map<String, Access> byHash = new HashMap<>();
+        secretsIn(file).forEach((secret, access) -> byHash.put(hash(secret), access));
+        return new Tokens(byHash, null);
+    }
+
+    /** Reads lines such as {@code write SECRET}. Blank lines and those that start with '#' are skipped. */
+    public static Map<String, Access> secretsIn(Path file) throws IOException {
+        Map<String, Access> secrets = new HashMap<>();
         List<String> lines = Files.readAllLines(file);
         for (int i = 0; i < lines.size(); i++) {
             String line = lines.get(i).strip();
             Matcher entry = LINE.matcher(line);
             if (entry.matches()) {
-                byHash.put(hash(entry.group(2)), Access.valueOf(entry.group(1).toUpperCase(Locale.ROOT)));
+                secrets.put(entry.group(2), Access.valueOf(entry.group(1).toUpperCase(Locale.ROOT)));
             } else if (!line.isEmpty() && !line.startsWith("#")) {
                 throw new IOException("line " + (i + 1) + " of " + file
                         + " should be read, write or admin, and then a secret of at least 16 characters");
             }
         }
-        return new Tokens(byHash, null);
+        return secrets;
     }
 
     /** @param ticket one that was given to a call which takes tickets */

@@ -1,0 +1,59 @@
+package tideline.cli.serve;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flags of {@code tideline serve}, as lines of {@code flag = value}.
+ *
+ * @param settings each flag's values, by its name without the dashes
+ */
+public record ConfigFile(Map<String, List<String>> settings) {
+    /** Only at the start of a word, so that a path may have a # in it. */
+    private static final Pattern COMMENT = Pattern.compile("(^|\\s)#.*");
+
+    /** @throws IllegalArgumentException with a message for the user */
+    public static ConfigFile read(Path file) {
+        Map<String, List<String>> settings = new LinkedHashMap<>();
+        try {
+            for (String line : Files.readAllLines(file)) {
+                String setting = COMMENT.matcher(line).replaceFirst("").strip();
+                String[] entry = setting.split("\\s*=\\s*", 2);
+                if (entry.length == 2) {
+                    settings.computeIfAbsent(entry[0], _ -> new ArrayList<>()).add(entry[1]);
+                } else if (!setting.isEmpty()) {
+                    throw unusable(file, "'" + line + "' is not 'flag = value'");
+                }
+            }
+        } catch (IOException e) {
+            throw unusable(file, e instanceof NoSuchFileException ? "there is no such file" : e.toString());
+        }
+        return new ConfigFile(settings);
+    }
+
+    /** The values of a flag that comes twice are joined, as for peers. */
+    public @Nullable String value(String flag) {
+        List<String> values = settings.get(flag);
+        return values == null ? null : String.join(",", values);
+    }
+
+    public boolean isOn(String flag) {
+        return value(flag) instanceof String value && Boolean.parseBoolean(asBoolean(value));
+    }
+
+    static String asBoolean(String value) {
+        return Map.of("1", "true", "yes", "true", "0", "false", "no", "false").getOrDefault(value, value);
+    }
+
+    static IllegalArgumentException unusable(Path file, String reason) {
+        return new IllegalArgumentException("cannot use the config file " + file + ": " + reason);
+    }
+}

@@ -1,0 +1,56 @@
+package tideline.cli.data;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tideline.client.Endpoint;
+
+class ReplicaOptionsTest {
+    private static final String ADMIN = "admin-0123456789abcdef";
+    private static final Path AUTHORITY = Path.of("/etc/tideline/tls/ca.pem");
+
+    private Path config;
+
+    @BeforeEach
+    void configure(@TempDir Path dir) throws IOException {
+        Path tokens = Files.writeString(
+                dir.resolve("tokens"), "read read-0123456789abcdef\nadmin " + ADMIN + "\nwrite write-0123456789abcdef");
+        config = Files.writeString(dir.resolve("conf"), """
+                name = depot-1
+                http = 0.0.0.0:7443
+                http-tls = yes
+                tls = /etc/tideline/tls
+                tokens = %s
+                """.formatted(tokens));
+    }
+
+    @Test
+    void theConfigFileGivesTheAddressTheAuthorityAndAToken() throws IOException {
+        assertEquals(Endpoint.at("https://127.0.0.1:7443").withToken(ADMIN).trusting(AUTHORITY), endpoint());
+    }
+
+    @Test
+    void aFlagBeatsTheFile() throws IOException {
+        assertEquals(
+                Endpoint.at("https://127.0.0.1:7401").withToken("mine").trusting(AUTHORITY),
+                endpoint("--url=127.0.0.1:7401", "--token=mine"));
+    }
+
+    @Test
+    void theFilesTokenIsNotSentToAnotherMachine() throws IOException {
+        assertEquals(Endpoint.at("http://depot-2:7443"), endpoint("--url=depot-2:7443"));
+    }
+
+    private Endpoint endpoint(String... flags) throws IOException {
+        String[] all =
+                Stream.concat(Stream.of("--config=" + config), Stream.of(flags)).toArray(String[]::new);
+        return CommandLine.populateCommand(new ReplicaOptions(), all).endpoint();
+    }
+}

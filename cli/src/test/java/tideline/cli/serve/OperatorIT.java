@@ -1,0 +1,152 @@
+package tideline.cli.serve;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tideline.server.certs.CertificateAuthority;
+
+/** What docs/runbook.md asks of an operator, on a replica with TLS on its links, HTTPS and tokens. */
+@Timeout(180)
+class OperatorIT {
+    private static final String LAUNCHER = System.getProperty("tideline.home") + "/bin/tideline";
+
+    private final List<Process> processes = new ArrayList<>();
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void install() throws Exception {
+        CertificateAuthority.create(dir.resolve("certs"), "railway").issue("train-1", List.of(), Duration.ofDays(1));
+        Files.writeString(dir.resolve("tokens"), "read read-0123456789abcdef\nadmin admin-0123456789abcdef\n");
+        configure("127.0.0.1:0");
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void aMistakeIsUndoneFromABackup() throws Exception {
+        configure(serve());
+        run(0, "put", "defects", "D1", "{\"severity\":5}");
+        run(0, "backup", "saved");
+        run(0, "delete", "defects", "D1");
+
+        run(0, "restore", "saved", "--data=old");
+        assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve("old"))));
+        String copy = serve("--data=old", "--http=127.0.0.1:0", "--isolated");
+        run(0, "export", "old.ndjson", "--url=" + copy);
+        run(0, "import", "old.ndjson");
+
+        assertTrue(run(0, "get", "defects", "D1", "--json").contains("{\"severity\":5}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "export"})
+    void aFileIsOverwrittenOnlyOnRequest(String command) throws Exception {
+        configure(serve());
+        Path file = Files.writeString(dir.resolve("saved"), "yesterday's");
+
+        assertTrue(run(2, command, "saved").contains("--overwrite"));
+        assertEquals("yesterday's", Files.readString(file));
+
+        run(0, command, "saved", "--overwrite");
+        assertFalse(new String(Files.readAllBytes(file), UTF_8).contains("yesterday's"));
+    }
+
+    @Test
+    void aTunnelIsNoCauseForAWarningButAPeerWithoutTlsIs() throws Exception {
+        try (var depot = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            serve("--peer=127.0.0.1:1,127.0.0.1:" + depot.getLocalPort());
+            depot.accept().close();
+            try (Socket reset = depot.accept()) {
+                reset.setSoLinger(true, 0);
+            }
+            try (Socket silent = depot.accept()) {
+                silent.getInputStream().readAllBytes();
+            }
+            // Those that were dialled meanwhile may have been given up, so answer until one hears it.
+            Thread.startVirtualThread(() -> answerInTheClear(depot));
+
+            String warning = processes
+                    .getFirst()
+                    .errorReader()
+                    .lines()
+                    .filter(line -> line.contains("no link with"))
+                    .findFirst()
+                    .orElseThrow();
+            assertTrue(warning.contains("it does not speak TLS"), warning);
+        }
+    }
+
+    private static void answerInTheClear(ServerSocket depot) {
+        while (!depot.isClosed()) {
+            try (Socket link = depot.accept()) {
+                link.getOutputStream().write("a greeting in the clear".getBytes(UTF_8));
+                link.getInputStream().readAllBytes();
+            } catch (IOException _) {
+                // The train has hung up, or the test is over.
+            }
+        }
+    }
+
+    private void configure(String http) throws IOException {
+        Files.writeString(dir.resolve("tideline.conf"), """
+                name = train-1
+                role = train
+                data = data
+                tls = certs/train-1
+                http = %s
+                http-tls = true
+                tokens = tokens
+                """.formatted(http));
+    }
+
+    /** Returns its address for clients. */
+    private String serve(String... flags) throws IOException {
+        ProcessBuilder command = tideline(flags);
+        command.command().add(1, "serve");
+        processes.add(command.start());
+        String ready = processes.getLast().inputReader().readLine();
+        assertNotNull(ready, "it never became ready");
+        return ready.replaceAll(".* http=(\\S+).*", "$1");
+    }
+
+    private String run(int exitCode, String... arguments) throws Exception {
+        Process process = tideline(arguments).redirectErrorStream(true).start();
+        String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertEquals(exitCode, process.waitFor(), said);
+        return said;
+    }
+
+    private ProcessBuilder tideline(String... arguments) {
+        var command = new ProcessBuilder(LAUNCHER).directory(dir.toFile());
+        command.command().addAll(List.of(arguments));
+        command.environment().put("TIDELINE_CONFIG", "tideline.conf");
+        return command;
+    }
+}
