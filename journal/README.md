@@ -72,6 +72,7 @@ What older pages call a *removal* is now a tombstone.
 - [Revoking a stolen train](revocation.md)
 - [Letting web pages in](browsers.md)
 - [The client, the page and the runbook](tools.md)
+- [The archive, and walking the runbook from it](release.md)
 - [Restructuring for a newcomer](restructuring.md)
 
 ## Checking
