@@ -37,7 +37,7 @@ sent after a handshake that succeeds. And a page cannot make the sender wait, so
 Messages are cut anywhere, and not at events. A page hears of a message only when it is whole, so a large event on a slow link would look like silence, and be asked for again for ever.
 
 `TabsIT` opens the crews' page in ten tabs of Chromium with twenty live queries, and the client's own tests add ten feeds and a crash. Both run with and without TLS.
-The status page holds no stream, and needed no change.
+With `EventSource` put back, `TabsIT` stalls until its patience ends. The status page holds no stream, and needed no change.
 
 ## The TypeScript client
 

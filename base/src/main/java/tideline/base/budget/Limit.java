@@ -48,7 +48,8 @@ public enum Limit {
     WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
     LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),
     FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
-    LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later.");
+    LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later."),
+    WEBSOCKET_PINGS(10, 1008, "A WebSocket may send %s pings a second.");
 
     private final int max;
     private final int status;
@@ -65,7 +66,7 @@ public enum Limit {
         return max;
     }
 
-    /** The HTTP status of a refusal: 503 if the same request may succeed later, and otherwise a 4xx. */
+    /** The HTTP status of a refusal: 503 if the same request may succeed later, and otherwise a 4xx. For a WebSocket, its close code. */
     public int status() {
         return status;
     }

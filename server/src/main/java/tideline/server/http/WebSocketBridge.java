@@ -24,6 +24,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.TimeUnit;
+import tideline.base.budget.Limit;
 
 /**
  * Carries one answer over a WebSocket, which a browser does not count among its six connections to a host.
@@ -37,7 +39,8 @@ final class WebSocketBridge extends ChannelDuplexHandler {
     /** The most that a control frame can hold. The client has nothing else to say. */
     private static final int MAX_FRAME_BYTES = 125;
 
-    private boolean isPongUnsent;
+    private long countedSecond;
+    private int pings;
 
     /** A 403 stays a failed handshake, so that a page from another site can read nothing at all. */
     static boolean suits(HttpRequest request, Response response) {
@@ -84,21 +87,22 @@ final class WebSocketBridge extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         switch (message) {
-            case PingWebSocketFrame ping -> answer(context, ping);
-            case PongWebSocketFrame _ -> {}
             case CloseWebSocketFrame _ -> close(context, WebSocketCloseStatus.NORMAL_CLOSURE);
-            default -> close(context, WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+            case PingWebSocketFrame ping
+            when admitsPing() ->
+                context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
+            case PongWebSocketFrame _ when admitsPing() -> {}
+            default -> close(context, WebSocketCloseStatus.POLICY_VIOLATION);
         }
         ReferenceCountUtil.release(message);
     }
 
-    /** One at a time, or a client that pings and never reads would pile them up. */
-    private void answer(ChannelHandlerContext context, PingWebSocketFrame ping) {
-        if (!isPongUnsent) {
-            isPongUnsent = true;
-            context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()))
-                    .addListener(_ -> isPongUnsent = false);
-        }
+    /** A ping takes six bytes to send, and is answered on a thread that other connections need. */
+    private boolean admitsPing() {
+        long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+        pings = second == countedSecond ? pings + 1 : 1;
+        countedSecond = second;
+        return pings <= Limit.WEBSOCKET_PINGS.max();
     }
 
     private static void writeLast(ChannelHandlerContext context, WebSocketFrame last, ChannelPromise promise) {
@@ -107,7 +111,9 @@ final class WebSocketBridge extends ChannelDuplexHandler {
     }
 
     private static void close(ChannelHandlerContext context, WebSocketCloseStatus status) {
-        context.writeAndFlush(new CloseWebSocketFrame(status));
-        context.close();
+        if (context.channel().isActive()) {
+            context.writeAndFlush(new CloseWebSocketFrame(status));
+            context.close();
+        }
     }
 }

@@ -72,6 +72,18 @@ class WebSocketsTest {
     }
 
     @Test
+    void aFloodOfPingsEndsTheSocket() throws Exception {
+        try (var depot = start(null)) {
+            var page = new Page(depot, LIVE, CREW);
+            assertThrows(CompletionException.class, () -> {
+                for (int sent = 0; sent < 1_000_000; sent++) {
+                    page.socket.sendPing(ByteBuffer.allocate(0)).join();
+                }
+            });
+        }
+    }
+
+    @Test
     void theyCountTowardsTheLimitUntilTheyAreClosed() throws Exception {
         try (var depot = start(null)) {
             List<Page> pages = new ArrayList<>();
