@@ -44,6 +44,7 @@ assert [record["id"] for record in exported if record["collection"] == "py"] == 
 Path(backup_file).write_bytes(api.get_backup())
 
 assert [link.role for link in api.get_status().links] == ["train"]
+assert api.get_fleet()
 (disputed,) = api.list_conflicts().records
 assert {disputed.body["severity"], disputed.conflicts["severity"][0].value} == {3, 5}
 assert "py" in api.list_collections().collections

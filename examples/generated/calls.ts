@@ -35,6 +35,7 @@ async function main() {
   await writeFile(backupFile, Buffer.from(await (await api.getBackup()).arrayBuffer()));
 
   assert.deepEqual((await api.getStatus()).links.map(({ role }) => role), ["train"]);
+  assert.ok(await api.getFleet());
   const [disputed] = (await api.listConflicts()).records;
   assert.deepEqual([disputed.body.severity, disputed.conflicts.severity[0].value].sort(), [3, 5]);
   assert.ok((await api.listCollections()).collections.includes(collection));
