@@ -53,3 +53,4 @@
 | A clone that was current released the lease of its twin, which has the same name, at every tick. The twin's snapshot was cut off again and again, for as long as writes went on. | the store's simulation: seed 30 at 3c1fb53 | A stream releases a lease once, as it catches up. |
 | Only a client's write made derived data give way, so an index could keep a full disk from ever catching up | an attack on the new index | A replica whose peers' writes wait for room asks for it every second. |
 | A conditional write of many records queued behind long reads while it held memory for bodies, and plain PUTs waited 43 s | the same attack | Such writes have a limit and a queue of their own. No test holds this, since it would have to be timed. |
+| That mend was not enough: a twin that lagged for a moment moved the shared lease forward | the store's simulation: seed 710500004119 | Leases are held by processes, and not by names. |

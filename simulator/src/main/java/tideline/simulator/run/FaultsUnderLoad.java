@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.world.Fleet;
@@ -26,13 +27,18 @@ final class FaultsUnderLoad {
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
-        recoverUnderLoad();
+        String lagging = recoverUnderLoad();
         if (nemesis.mayDestroyData()) {
             fleet.converge();
         } else {
             fleet.convergeWithNothingLost();
         }
         fleet.convergence().requireRest();
+        // Last, so that a run which was only slow has still been held to every promise.
+        Violation.unless(
+                lagging == null,
+                "no recovery within a minute under load, though it converged afterwards:%n%s",
+                lagging);
         fleet.ledger().countForks(fleet.milestones());
     }
 
@@ -55,12 +61,16 @@ final class FaultsUnderLoad {
         });
     }
 
-    /** A real fleet's writes never stop, so recovery must not need them to, unless they are more than it can carry. */
-    private void recoverUnderLoad() {
+    /**
+     * A real fleet's writes never stop, so recovery must not need them to, unless they are more than it can carry.
+     *
+     * @return the fleet as it then was, if it did not recover
+     */
+    private @Nullable String recoverUnderLoad() {
         LogOverflowWatch overflows = new LogOverflowWatch(fleet);
         fleet.endFaults();
         load(fleet.nowMillis() + 60_000, fleet.convergence()::allSayCurrent);
-        Violation.unless(overflows.explainAllLag(), "no recovery within a minute under load:%n%s", fleet);
+        return overflows.explainAllLag() ? null : fleet.toString();
     }
 
     private void load(long untilMillis, BooleanSupplier enough) {

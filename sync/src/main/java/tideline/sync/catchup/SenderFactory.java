@@ -56,6 +56,6 @@ public final class SenderFactory {
 
     /** The peer wants no stream, so the log need not be kept for it. */
     void cancel(Peer peer) {
-        leases.release(peer.name());
+        leases.release(peer.process());
     }
 }

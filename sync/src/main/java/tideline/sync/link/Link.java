@@ -232,6 +232,11 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public String process() {
+        return name() + "/" + Long.toHexString(Objects.requireNonNull(hello()).instance());
+    }
+
+    @Override
     public Role role() {
         return Objects.requireNonNull(hello()).role();
     }

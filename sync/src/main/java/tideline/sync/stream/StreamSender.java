@@ -28,9 +28,6 @@ public abstract class StreamSender<T> implements BacklogSender {
     private final LogLeases leases;
     private long progressMillis;
 
-    /** True at first, since an earlier stream may have left one. */
-    private boolean mayHoldLease = true;
-
     protected StreamSender(Environment env, Outlet outlet) {
         this.env = env;
         peer = outlet.peer();
@@ -97,16 +94,11 @@ public abstract class StreamSender<T> implements BacklogSender {
     /** Keeps the log from a position onward, unless the receiver has stalled through no fault of this end's. */
     protected final void leaseFrom(long position, boolean waitsForSource) {
         if (waitsForSource || env.nowMillis() - progressMillis < STALL_MILLIS || scheduler.isQueued(this)) {
-            leases.hold(peer.name(), position);
-            mayHoldLease = true;
+            leases.hold(peer.process(), position);
         }
     }
 
-    /** Only once: a clone has the same name, and may be catching up beside this peer. */
     protected final void releaseLease() {
-        if (mayHoldLease) {
-            leases.release(peer.name());
-        }
-        mayHoldLease = false;
+        leases.release(peer.process());
     }
 }

@@ -9,6 +9,9 @@ public interface Peer {
 
     Role role();
 
+    /** Names the peer's process. Its name will not do, since a clone has the same. */
+    String process();
+
     /** Whether both ends are trains. Such a link carries only deltas. */
     boolean isNeighbour();
 
