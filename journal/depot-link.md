@@ -62,9 +62,11 @@ Three faults were found after `62efa03`, and each now has a case in `DepotLinkTe
 
 For the last, we first doubted only backlogs that had been seen running beside a crowd. The new test still failed, and so we dropped the condition.
 
-**A fourth took two tries.** With all three mends, a connected train came compacted in `shared-uplink-stated.rig`, "at 1.3 Mbit/s", which is just a 39th of its depot's link. We guessed that it was still reporting an old share, and had the depot
-prefer what it was really delivering. The next run did the same again, and this time we had its logs. The train was the last of 39 that had fallen behind together, and it really was still getting about that rate when the depot's ten seconds of doubt ran out.
-We do not know why it was. But its gap was made by load, so now a live stream is not compacted within five minutes of such a crowd.
+**A fourth took three tries.** With all three mends, a connected train came compacted in `shared-uplink-stated.rig`, "at 1.3 Mbit/s", which is just a 39th of its depot's link. We guessed that it was still reporting an old share, and had the depot
+prefer what it was really delivering. The next run did the same again, and this time we had its logs. The train was the last of 39 that had fallen behind together, and the depot's ten seconds of doubt had run out.
+Its gap was made by load, so now a live stream is not compacted within five minutes of such a crowd.
+The third run did it yet again, to a train that had become `current` a tenth of a second before, with 2,187 writes to go. The depot had believed the train's own figure for what was left, although it had sent it all, and had so
+forgotten that this was a live stream. It now refuses a live stream that it has nothing queued for.
 
 ## Moving to a depot that has nothing
 

@@ -33,9 +33,9 @@ public record CatchUpMethodRule(UplinkScheduler scheduler, SnapshotPool snapshot
         return snapshots.mayCompact();
     }
 
-    void decide(Peer peer, CausalContext held, EstimateWanted wanted, Consumer<Estimate> then) {
+    void decide(Peer peer, boolean hasBeenLive, CausalContext held, EstimateWanted wanted, Consumer<Estimate> then) {
         DeltaCost delta = wanted.delta();
-        OptionalDouble ownRate = scheduler.ownLinkRate(peer, (double) delta.linkBytesPerSecond());
+        OptionalDouble ownRate = scheduler.ownLinkRate(peer, (double) delta.linkBytesPerSecond(), hasBeenLive);
         if (ownRate.isEmpty() || !delta.isTooSlow(ownRate.getAsDouble(), longestDeltaMillis)) {
             then.accept(new Estimate(wanted.stream(), Decision.NOT_NOW, 0, 0, 0));
             return;

@@ -331,7 +331,8 @@ public final class Outbound {
         boolean isIdle = estimateWanted == null;
         estimateWanted = wanted;
         if (isIdle) {
-            methodRule.decide(peer, heldBy(wanted.newest()), wanted, answer -> {
+            boolean hasBeenLive = phase instanceof Sending(DeltaSender delta) && delta.hasBeenLive();
+            methodRule.decide(peer, hasBeenLive, heldBy(wanted.newest()), wanted, answer -> {
                 EstimateWanted latest = Objects.requireNonNull(estimateWanted);
                 estimateWanted = null;
                 if (latest.stream() == answer.stream()) {

@@ -125,6 +125,10 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         loggedFromPeer += followsBroadcast ? 0 : writes;
     }
 
+    public boolean hasBeenLive() {
+        return hasBeenLive;
+    }
+
     /** The peer holds all that the log has, or had, before this position. */
     public long confirmedThrough() {
         return confirmedThrough;

@@ -133,14 +133,16 @@ public final class UplinkScheduler {
      * it by, because the peer is waiting or has only just been let go on.
      *
      * @param measured in bytes a second, by the peer, which cannot tell its own link from a share of the depot's
+     * @param hasBeenLive whether its stream had caught up, before it fell behind
      */
-    public OptionalDouble ownLinkRate(Peer peer, double measured) {
+    public OptionalDouble ownLinkRate(Peer peer, double measured, boolean hasBeenLive) {
         List<ScheduledBacklog> own =
                 ranked.stream().filter(each -> each.sender.peer().equals(peer)).toList();
-        if (!own.stream().allMatch(ScheduledBacklog::hasFreshRate)) {
+        // A live stream that is not here has been sent all that it lacked, whatever its peer thought when it asked.
+        if ((hasBeenLive && own.isEmpty()) || !own.stream().allMatch(ScheduledBacklog::hasFreshRate)) {
             return OptionalDouble.empty();
         }
-        return OptionalDouble.of(link.ownRate(measured, own.stream().anyMatch(ScheduledBacklog::isUrgent)));
+        return OptionalDouble.of(link.ownRate(measured, hasBeenLive));
     }
 
     public ReplicaStatus.Uplink describe() {
