@@ -1,20 +1,31 @@
 #!/usr/bin/env python3
 """Records what a release writes to its disk and says on a link, for the tests that keep later releases compatible.
 
-    record.py PATH/TO/bin/tideline ../resources/releases/NAME.zip
+It takes no arguments. It builds the last commit with bin/release, runs that, and writes ../resources/releases/VERSION.zip.
 
 The archive holds two meetings of a depot and a train, `delta/` and `snapshot/`. Each has both data folders as they
 were beforehand, with their exports and digests; `link`, the frames that crossed; and the export that both ended with.
 `backup` is of the depot after the second meeting.
+
+Since 0.2.0 there is more. `aged/` has a depot with a blob, a reclaimed map and an index, and its backup. `staged/` has
+a train that was killed with most of that depot's snapshot. `messages` has a frame of every kind, from
+MessageSpecimens, and `COMMIT` says what was recorded.
 """
-import json, random, shutil, socket, subprocess, sys, tempfile, threading, time, urllib.request, uuid, zipfile
+import json, random, shutil, socket, subprocess, tempfile, threading, time, urllib.request, uuid, zipfile
 from pathlib import Path
 
-LAUNCHER, ARCHIVE = sys.argv[1:]
+TESTS = Path(__file__).resolve().parents[1]
+ROOT = TESTS.parents[2]
 WORK = Path(tempfile.mkdtemp())
+RELEASE = WORK / "release"
+LAUNCHER = RELEASE / "bin/tideline"
 OUT = WORK / "out"
 RANDOM = random.Random(1)
 NOBODY = 1
+
+
+def run(*command):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
 def free_port():
@@ -33,9 +44,10 @@ class Replica:
     def __init__(self, name):
         self.name, self.http, self.link, self.process = name, free_port(), free_port(), None
 
-    def start(self, peer=None, retention="6h"):
+    def start(self, peer=None, retention="6h", reclaim_after="24h"):
         flags = {"name": self.name, "role": self.name.split("-")[0], "data": WORK / self.name, "fleet": "railway",
-                 "http": f"127.0.0.1:{self.http}", "listen": f"127.0.0.1:{self.link}", "log-retention": retention}
+                 "http": f"127.0.0.1:{self.http}", "listen": f"127.0.0.1:{self.link}", "log-retention": retention,
+                 "reclaim-after": reclaim_after}
         flags |= {"peer": f"127.0.0.1:{peer}"} if peer else {}
         with open(WORK / f"{self.name}.log", "a") as log:
             self.process = subprocess.Popen(
@@ -52,18 +64,25 @@ class Replica:
         except OSError:
             return False
 
-    def call(self, path, body=None):
-        return urllib.request.urlopen(f"http://127.0.0.1:{self.http}/v1/{path}", body).read()
+    def call(self, path, body=None, method=None):
+        request = urllib.request.Request(f"http://127.0.0.1:{self.http}/v1/{path}", body, method=method)
+        return urllib.request.urlopen(request).read()
 
     def status(self):
         return json.loads(self.call("status"))
 
     def write(self, count):
-        self.call("batch", "\n".join(json.dumps(any_write(i)) for i in range(count)).encode())
+        self.batch(any_write(i) for i in range(count))
+
+    def batch(self, writes):
+        self.call("batch", "\n".join(map(json.dumps, writes)).encode())
+
+    def back_up(self, file):
+        run(LAUNCHER, "backup", file, f"--url=http://127.0.0.1:{self.http}")
 
     def stop_and_keep(self, folder, crash):
         folder.mkdir(parents=True, exist_ok=True)
-        for answer in ("export", "digest"):
+        for answer in ("export", "digest", "clocks"):
             (folder / f"{self.name}.{answer}").write_bytes(self.call(answer))
         self.stop(crash)
         shutil.copytree(WORK / self.name, folder / self.name, ignore=shutil.ignore_patterns("reserve", "LOG*"))
@@ -86,34 +105,42 @@ def any_write(i):
     return write if write["op"] == "delete" else write | {"body": body}
 
 
-def relay(source, sink, side, frames):
-    """Keeps each frame as: the letter of who sent it, its length in four bytes, and its bytes."""
+def relay(source, sink, side, frames, most_bytes):
+    """Keeps each frame as: the letter of who sent it, its length in four bytes, and its bytes. Falls silent past a limit."""
     stream = source.makefile("rb")
     try:
         while prefix := stream.read(1):
             while prefix[-1] >= 0x80:
                 prefix += stream.read(1)
             frame = stream.read(sum((digit & 0x7F) << 7 * place for place, digit in enumerate(prefix)))
+            if (most_bytes := most_bytes - len(frame)) < 0:
+                return
             frames.append(side + len(frame).to_bytes(4, "big") + frame)
             sink.sendall(prefix + frame)
     except OSError:
         pass
 
 
-def meet(depot, train, folder):
+def link(depot, train, most_bytes=1 << 30):
+    """Starts both, and returns the list to which their frames are added."""
     frames = []
     depot.start()
     with socket.create_server(("127.0.0.1", 0)) as proxy:
         train.start(peer=proxy.getsockname()[1])
         near, far = proxy.accept()[0], socket.create_connection(("127.0.0.1", depot.link))
     for ends in ((near, far, b"t"), (far, near, b"d")):
-        threading.Thread(target=relay, args=(*ends, frames), daemon=True).start()
+        threading.Thread(target=relay, args=(*ends, frames, most_bytes), daemon=True).start()
+    return frames
+
+
+def meet(depot, train, folder):
+    frames = link(depot, train)
     until(lambda: train.status()["state"] == "current" and train.call("digest") == depot.call("digest"))
     (folder / "link").write_bytes(b"".join(frames))
     (folder / "after.export").write_bytes(depot.call("export"))
 
 
-def record(depot, train, witness):
+def record_meetings(depot, train, witness):
     # The depot has a store and a log, and the train, which has never linked, has crashed with only a log.
     depot.start()
     depot.write(300)
@@ -146,15 +173,53 @@ def record(depot, train, witness):
     depot.stop_and_keep(OUT / "snapshot", crash=True)
     meet(depot, train, OUT / "snapshot")
     assert train.status()["received"]["snapshots"] == 1
-    subprocess.run([LAUNCHER, "backup", OUT / "backup", f"--url=http://127.0.0.1:{depot.http}"], check=True)
+    depot.back_up(OUT / "backup")
 
     # And a folder whose log begins with an installed snapshot.
     train.stop_and_keep(OUT / "installed", crash=True)
 
 
-replicas = [Replica(name) for name in ("depot-1", "train-1", "train-2")]
+def record_aged_depot(depot, witness):
+    depot.stop()
+    depot.start(retention="10s", reclaim_after="10s")
+    witness.start(peer=depot.link)
+    depot.call("indexes/defects/by-mm", b'{"fields":["mm"]}', "PUT")
+    depot.call("records/manuals/M1", json.dumps({"text": "mind the gap " * 30_000}).encode(), "PUT")
+    # These do not compress, so that the snapshot has many pages.
+    depot.batch({"op": "put", "collection": "parts", "id": f"P{i:04}", "body": {"serial": RANDOM.randbytes(24).hex()}}
+                for i in range(3_000))
+    until(lambda: depot.status()["log"]["writes"] == 0 and (maps := json.loads(depot.call("clocks")))["reclaimed"] == maps["newest"])
+    witness.stop()
+    (OUT / "aged").mkdir()
+    (OUT / "aged/query").write_text(json.dumps(query := {"collection": "defects", "selector": {"mm": {"$gt": 3}}, "sort": [{"mm": "desc"}]}))
+    (OUT / "aged/answer").write_bytes(depot.call("query", json.dumps(query).encode()))
+    depot.back_up(OUT / "aged/backup")
+    depot.stop_and_keep(OUT / "aged", crash=False)
+    assert any((OUT / "aged/depot-1/indexes").rglob("*.segment"))
+
+
+def record_staged_transfer(depot, train):
+    link(depot, train, most_bytes=60_000)
+    spool = WORK / train.name / "log/incoming-snapshot"
+    until(lambda: spool.exists() and spool.stat().st_size > 50_000)
+    train.stop_and_keep(OUT / "staged", crash=True)
+
+
+def record_messages():
+    specimens = TESTS / "java/tideline/server/upgrade/MessageSpecimens.java"
+    run(Path(run(ROOT / "bin/find-jdk"), "bin/java"), "-cp", RELEASE / "lib/*", specimens, OUT / "messages")
+
+
+RELEASE.mkdir()
+run("tar", "-xzf", ROOT / run(ROOT / "bin/release"), "-C", RELEASE, "--strip-components=1")
+ARCHIVE = TESTS / f"resources/releases/{run(LAUNCHER, '--version')}.zip"
+replicas = depot, train, witness, newcomer = [Replica(name) for name in ("depot-1", "train-1", "train-2", "train-3")]
 try:
-    record(*replicas)
+    record_meetings(depot, train, witness)
+    record_aged_depot(depot, witness)
+    record_staged_transfer(depot, newcomer)
+    record_messages()
+    shutil.copy(RELEASE / "COMMIT", OUT)
 finally:
     for replica in replicas:
         if replica.process:
@@ -163,3 +228,4 @@ with zipfile.ZipFile(ARCHIVE, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as arc
     for path in sorted(OUT.rglob("*")):
         archive.write(path, path.relative_to(OUT))
 shutil.rmtree(WORK)
+print(ARCHIVE)

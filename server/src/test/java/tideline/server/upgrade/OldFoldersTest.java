@@ -10,20 +10,27 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
 
-/** This build opens what 9e0b540 left on a disk. */
+/** This build opens what each release left on a disk. */
+@ParameterizedClass
+@ValueSource(strings = {"9e0b540", "0.2.0"})
 class OldFoldersTest {
     private static final String NOBODY = "127.0.0.1:1";
+
+    @Parameter
+    String name;
 
     private Release release;
 
     @BeforeEach
     void unpack(@TempDir Path dir) throws IOException {
-        release = Release.unpack("9e0b540", dir);
+        release = Release.unpack(name, dir);
     }
 
     @ParameterizedTest

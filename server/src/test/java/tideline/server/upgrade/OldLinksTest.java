@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.server.TestServer;
@@ -19,13 +21,18 @@ import tideline.server.net.Address;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 
-/** This build takes the place of either end of a link between two replicas of 9e0b540. */
+/** This build takes the place of either end of a link between two replicas of each release. */
+@ParameterizedClass
+@ValueSource(strings = {"9e0b540", "0.2.0"})
 class OldLinksTest {
+    @Parameter
+    String name;
+
     private Release release;
 
     @BeforeEach
     void unpack(@TempDir Path dir) throws IOException {
-        release = Release.unpack("9e0b540", dir);
+        release = Release.unpack(name, dir);
     }
 
     @ParameterizedTest
@@ -48,7 +55,7 @@ class OldLinksTest {
         try (var port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 var train = release.serve(meeting + "/train-1", "127.0.0.1:" + port.getLocalPort());
                 var socket = port.accept()) {
-            var depot = new RecordedPeer(socket);
+            var depot = new RecordedPeer(socket, release.linkVersion());
             depot.play(transcript(meeting), Role.DEPOT);
 
             depot.await(RecordedPeer.BLOCKS);
@@ -65,7 +72,7 @@ class OldLinksTest {
         try (var depot = release.serve(meeting + "/depot-1");
                 var socket = new Socket(
                         "127.0.0.1", Address.parse(depot.listenAddress()).port())) {
-            var train = new RecordedPeer(socket);
+            var train = new RecordedPeer(socket, release.linkVersion());
             train.play(transcript(meeting), Role.TRAIN);
 
             train.await(meeting.equals("snapshot") ? '.' : RecordedPeer.BLOCKS);

@@ -14,23 +14,27 @@ import tideline.base.bytes.ByteWriter;
 import tideline.sync.model.Role;
 
 /**
- * Plays one end of a version 2 transcript to a live replica, and fails on anything that the recorded release could not
+ * Plays one end of a transcript to a live replica, and fails on anything that the recorded release could not
  * have read. It knows the format by itself, without {@code Codec}, so that a change there cannot hide from it.
  */
 final class RecordedPeer {
     private static final String ABOUT_THE_LINK = "HJMCB";
     private static final String ABOUT_A_STREAM = "RLAX?VWOS.E";
+    private static final String ABOUT_THE_LINK_SINCE_3 = "fjklnoqrstuvwx";
+    private static final String ABOUT_A_STREAM_SINCE_3 = "abcdep";
     private static final int BLOCK_FORMAT = 6;
     private static final int CHUNK_FORMAT = 5;
 
     /** Stands for a {@code Writes} that has blocks in it. */
     static final char BLOCKS = 'w';
 
+    private final String known;
     private final Socket socket;
     private final DataInputStream in;
     private final Set<Character> heard = new HashSet<>();
 
-    RecordedPeer(Socket socket) throws IOException {
+    RecordedPeer(Socket socket, int version) throws IOException {
+        known = ABOUT_THE_LINK + ABOUT_A_STREAM + (version < 3 ? "" : ABOUT_THE_LINK_SINCE_3 + ABOUT_A_STREAM_SINCE_3);
         this.socket = socket;
         socket.setSoTimeout(60_000);
         in = new DataInputStream(socket.getInputStream());
@@ -39,8 +43,8 @@ final class RecordedPeer {
     /** Plays the handshake and each end's first stream, less the confirmations, whose counts depend on timing. */
     void play(Transcript transcript, Role role) throws IOException {
         for (byte[] frame : transcript.saidBy(role)) {
-            boolean isOfLaterStream = ABOUT_A_STREAM.indexOf(frame[0]) >= 0 && frame[1] != 1;
-            boolean isConfirmation = frame[0] == 'A' && frame[2] != 0;
+            boolean isOfLaterStream = (ABOUT_A_STREAM + ABOUT_A_STREAM_SINCE_3).indexOf(frame[0]) >= 0 && frame[1] != 1;
+            boolean isConfirmation = (frame[0] == 'A' && frame[2] != 0) || frame[0] == 's';
             if (!isOfLaterStream && !isConfirmation && frame[0] != 'E') {
                 await(cueFor((char) frame[0], role));
                 socket.getOutputStream().write(new ByteWriter().sized(frame).toBytes());
@@ -60,7 +64,7 @@ final class RecordedPeer {
         return switch (kind) {
             case 'M' -> role == Role.DEPOT ? 'M' : 'H';
             case 'C' -> 'M';
-            case '?', 'V' -> 'R';
+            case '?', 'b', 'V' -> 'R';
             case 'L' -> '?';
             case 'A' -> 'V';
             case 'W', 'O' -> 'A';
@@ -72,8 +76,8 @@ final class RecordedPeer {
         var fields = new ByteReader(frame);
         char kind = (char) fields.oneByte();
         assertTrue(
-                (ABOUT_THE_LINK + ABOUT_A_STREAM).indexOf(kind) >= 0,
-                () -> "a refusal, or no message of version 2: " + new String(frame, StandardCharsets.ISO_8859_1));
+                known.indexOf(kind) >= 0,
+                () -> "a refusal, or no message of that version: " + new String(frame, StandardCharsets.ISO_8859_1));
         heard.add(kind);
         switch (kind) {
             case 'H' -> assertEquals(2, fields.varLong(), "the version in the greeting");

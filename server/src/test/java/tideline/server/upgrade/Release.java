@@ -16,9 +16,9 @@ import tideline.sync.model.Role;
 
 /**
  * What an earlier release wrote and said, unpacked. src/test/releases/record.py made it with that release's own
- * programs, and describes it. It is never made again: if a test of it fails, the fleet cannot be upgraded.
+ * programs, and describes it. Once that is out, it is never made again: if a test of it fails, the fleet cannot be upgraded.
  */
-record Release(Path root) {
+record Release(String name, Path root) {
     /** The logs' writes arrived on the day of the recording, and must not have aged out since. */
     private static final Duration FOR_EVER = Duration.ofDays(100 * 365);
 
@@ -32,7 +32,11 @@ record Release(Path root) {
                 }
             }
         }
-        return new Release(into);
+        return new Release(name, into);
+    }
+
+    int linkVersion() {
+        return name.equals("9e0b540") ? 2 : 3;
     }
 
     String text(String file) throws IOException {
@@ -42,9 +46,9 @@ record Release(Path root) {
     /** Runs this build on a folder such as {@code delta/train-1}. */
     TestServer serve(String folder, String... peers) throws StartupException {
         Path data = root.resolve(folder);
-        String name = data.getFileName().toString();
-        Role role = name.startsWith("depot") ? Role.DEPOT : Role.TRAIN;
-        var settings = new ReplicaSettings(name, role, null, List.of(peers), "railway");
+        String replica = data.getFileName().toString();
+        Role role = replica.startsWith("depot") ? Role.DEPOT : Role.TRAIN;
+        var settings = new ReplicaSettings(replica, role, null, List.of(peers), "railway");
         return new TestServer(new Config(
                 settings, data, TestServer.ANY_PORT, TestServer.ANY_PORT, FOR_EVER, 1L << 30, Security.LOOPBACK_ONLY));
     }

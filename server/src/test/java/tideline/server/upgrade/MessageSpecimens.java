@@ -1,0 +1,105 @@
+package tideline.server.upgrade;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.clock.Verdict;
+import tideline.record.Key;
+import tideline.sync.model.KeyInterval;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.model.TransferPlan;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.DeltaCost;
+import tideline.sync.wire.Membership;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.ReportChanges;
+import tideline.sync.wire.Sighting;
+import tideline.sync.wire.TransferProgress;
+import tideline.sync.wire.Upstream;
+import tideline.sync.wire.UpstreamLag;
+
+/**
+ * A message of every kind, since a recorded link has only the common ones. Neighbouring fields differ, so that a swap
+ * shows. Add new kinds at the end, and change no others: releases have recorded them.
+ */
+final class MessageSpecimens {
+    private static final ClockMap EARLY = ClockMap.of(List.of(new Tag(1, 20)));
+    private static final ClockMap LATE = ClockMap.of(List.of(new Tag(1, 25), new Tag(2, 300)));
+    private static final Membership MEMBERSHIP = new Membership(Membership.Stage.FOUNDED, "railway", List.of(6L));
+    private static final Message.PeerStatus STATUS = new Message.PeerStatus(
+            ReplicaState.CURRENT, false, true, List.of(new UpstreamLag(new Tag(2, 301), 3)), 4, 5);
+    private static final Message.PrefixHeld PREFIX = new Message.PrefixHeld(200, 7, "ab", 9);
+    private static final ReportChanges.Edition EDITION = new ReportChanges.Edition(1, 7);
+    private static final Sighting SIGHTING = new Sighting(
+            "train-17",
+            Sighting.Presence.GONE,
+            -8,
+            new Sighting.Build(Role.TRAIN, 9, 3, "0.2.0"),
+            new Sighting.Progress(ReplicaState.CURRENT, 10, 11, "train-1"));
+
+    static final List<Message> ALL = List.of(
+            new Message.Hello(3, "train-17", Role.TRAIN, 4, MEMBERSHIP),
+            new Message.MembershipUpdate(MEMBERSHIP),
+            new Message.Refusal("another fleet"),
+            new Message.MapAnnouncement(LATE, false, true, false),
+            new Message.CommonHeads(LATE, EARLY),
+            new Message.Heartbeat(1, 2, 3, 4, 5, STATUS),
+            new Message.Request(1, LATE, EARLY, 2, 3),
+            new Message.AncestryWanted(1, LATE.heads()),
+            new Message.Ancestry(1, List.of(new Clock(3, "train-17", LATE.heads())), true),
+            new Message.VerdictReply(1, new Verdict(Verdict.Kind.DELTA, 2), 3, 4, false),
+            new Message.Writes(1, 2, true, List.of(new byte[] {3, 4, 5, 6, 7, 8, 9, 10})),
+            new Message.Offer(1, 2, EARLY, LATE, 3),
+            new Message.Chunk(1, 2, new byte[] {3}),
+            new Message.SnapshotSent(1),
+            new Message.Ack(1, 2),
+            new Message.Cancel(1),
+            new Message.End(1),
+            new Message.Resume(1, new TransferProgress(EARLY, LATE, new byte[] {2}, false), true),
+            new Message.PlanChosen(1, TransferPlan.TAIL),
+            new Message.KeyReached(1, new byte[] {2}),
+            new Message.EstimateWanted(1, LATE, new DeltaCost(5, 4, 3, 2)),
+            new Message.Estimate(1, Message.Estimate.Decision.NOT_QUICKER, 3, 4, 5),
+            new Message.Queued(1, 2, 3, true),
+            new Message.Arrived(2, true),
+            new Message.WaitWanted(EARLY, LATE),
+            new Message.WaitQuoted(2, true),
+            new Message.ReclaimedMap(EARLY),
+            PREFIX,
+            new Message.Continuation(PREFIX, new byte[] {'S', 1, 2}, List.of(new byte[] {3})),
+            new Message.TreePlace(
+                    "train-1", new Upstream(2, true, false, List.of("train-0")), List.of("train-3"), true, 4),
+            new Message.HeldByDepots(EARLY),
+            new Message.Revoked(1, List.of(new byte[] {2})),
+            new Message.CompareRange(new KeyInterval(new Key("notes", "a"), new Key("notes", "z")), LATE),
+            new Message.RangeDigest(new Key("notes", "m"), -1, List.of(2L, 3L)),
+            new Message.RangeDeclined(),
+            new Message.RangeDiffers(),
+            new Message.RunsRelease("0.2.0"),
+            new Message.Report(new ReportChanges(
+                    "depot-1", EDITION, 3, 4, List.of(new ReportChanges.Edition(5, 6)), List.of(SIGHTING))),
+            new Message.ReportsHeld(List.of(EDITION)),
+            new Message.ReportWanted(EDITION));
+
+    private MessageSpecimens() {}
+
+    /** For record.py. Writes a line for each frame. */
+    public static void main(String[] args) throws IOException {
+        Files.write(Path.of(args[0]), ALL.stream().map(MessageSpecimens::inHex).toList());
+    }
+
+    /** As the first message of a link. */
+    static String inHex(Message message) {
+        var frame = new ByteArrayOutputStream();
+        Arrays.stream(new Codec().encode(message)).forEach(frame::writeBytes);
+        return HexFormat.of().formatHex(frame.toByteArray());
+    }
+}

@@ -1,0 +1,128 @@
+package tideline.server.upgrade;
+
+import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.server.TestServer;
+import tideline.server.backup.BackupReader;
+import tideline.server.offline.Restore;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
+
+/** This build reads what 0.2.0 was the first to write. */
+class NewerFormatsTest {
+    private Release release;
+
+    @BeforeEach
+    void unpack(@TempDir Path dir) throws IOException {
+        release = Release.unpack("0.2.0", dir);
+    }
+
+    @Test
+    void aFolderKeepsItsBlobAndItsReclaimedMap() throws Exception {
+        try (var depot = release.serve("aged/depot-1")) {
+            assertIsTheAgedDepot(depot);
+            assertFalse(Files.exists(release.root().resolve("aged/depot-1/salvage")));
+        }
+    }
+
+    @Test
+    void soDoesItsBackup() throws Exception {
+        try (var in = Files.newInputStream(release.root().resolve("aged/backup"))) {
+            Restore.run(new BackupReader(in, _ -> {}), release.root().resolve("restored/depot-1"), "depot-1");
+        }
+        try (var depot = release.serve("restored/depot-1")) {
+            assertIsTheAgedDepot(depot);
+        }
+    }
+
+    @Test
+    void aDepotStillKnowsItsTrains() throws Exception {
+        try (var depot = release.serve("aged/depot-1")) {
+            String fleet = depot.get("/v1/fleet").text();
+            assertTrue(fleet.contains("train-1") && fleet.contains("train-2"), fleet);
+        }
+    }
+
+    @Test
+    void anIndexAnswersWithoutBeingBuiltAgain() throws Exception {
+        Path segment;
+        try (var files = Files.walk(release.root().resolve("aged/depot-1/indexes"))) {
+            segment = files.filter(file -> file.toString().endsWith(".segment"))
+                    .findAny()
+                    .orElseThrow();
+        }
+        FileTime longAgo = FileTime.fromMillis(0);
+        Files.setLastModifiedTime(segment, longAgo);
+
+        try (var depot = release.serve("aged/depot-1")) {
+            TestServer.eventually(
+                    "the index is ready", () -> depot.get("/v1/indexes").text().contains("\"ready\""));
+            var answer =
+                    depot.call("POST", "/v1/query", release.text("aged/query")).json();
+
+            var recorded = TestServer.JSON.readTree(release.text("aged/answer"));
+            assertEquals(recorded.findValues("id"), answer.findValues("id"));
+            assertEquals("by-mm", answer.get("index").asText());
+            assertEquals(longAgo, Files.getLastModifiedTime(segment));
+        }
+    }
+
+    @Test
+    void aStagedTransferGoesOnFromWhereItWas() throws Exception {
+        try (var depot = release.serve("aged/depot-1");
+                var train = release.serve("staged/train-3", depot.listenAddress())) {
+            String expected = release.text("aged/depot-1.export");
+            TestServer.eventually(
+                    "the recorded export", () -> train.get("/v1/export").text().equals(expected));
+
+            long whole = Files.size(release.root().resolve("aged/backup"));
+            long received = train.get("/v1/status").json().at("/received/bytes").asLong();
+            assertTrue(received < whole * 2 / 3, received + " bytes came, of " + whole);
+        }
+    }
+
+    @Test
+    void everyKindOfMessageKeepsItsBytes() throws IOException {
+        List<String> recorded = release.text("messages").lines().toList();
+        for (int i = 0; i < recorded.size(); i++) {
+            Message specimen = MessageSpecimens.ALL.get(i);
+            Message read = new Codec().decode(HexFormat.of().parseHex(recorded.get(i)));
+            assertEquals(recorded.get(i), MessageSpecimens.inHex(specimen), specimen.toString());
+            assertEquals(recorded.get(i), MessageSpecimens.inHex(read), read.toString());
+        }
+    }
+
+    @Test
+    void noKindOfMessageWillBeLeftOutOfTheNextRecording() {
+        assertEquals(
+                kindsOf(Message.class).collect(toSet()),
+                MessageSpecimens.ALL.stream().map(Message::getClass).collect(toSet()));
+    }
+
+    private static Stream<Class<?>> kindsOf(Class<?> type) {
+        return type.isSealed()
+                ? Stream.of(type.getPermittedSubclasses()).flatMap(NewerFormatsTest::kindsOf)
+                : Stream.of(type);
+    }
+
+    private void assertIsTheAgedDepot(TestServer depot) throws Exception {
+        assertEquals(
+                release.text("aged/depot-1.export"), depot.get("/v1/export").text());
+        assertEquals(
+                TestServer.JSON.readTree(release.text("aged/depot-1.clocks")).get("reclaimed"),
+                depot.get("/v1/clocks").json().get("reclaimed"));
+    }
+}
