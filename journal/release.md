@@ -18,6 +18,7 @@ The launcher prefers the release's runtime even to `JAVA_HOME`, which is usually
 
 It was run twice on the 0.2.0 archive, as a user with no account and no privileges, with every JDK hidden except one that only 0.1.0 was told of. `/tmp` was a read-only mount in one run, and a
 `noexec` mount in the other. Two depots and three trains had TLS on their links, HTTPS and tokens. Each had a folder of its own in place of `/opt`, `/etc` and `/var`.
+Both runs were repeated at `26d6ed9`, after the mends below, with the same results.
 
 | step | what was seen, in both runs |
 |---|---|
@@ -42,6 +43,11 @@ It was run twice on the 0.2.0 archive, as a user with no account and no privileg
 - The runbook had no steps for the first depots. It told the owner of a recovered train to start it before it had a certificate, and its `export` raced the start of the copy that it reads.
 - After the change of version, a source tree held the command line's jar for both versions, and the old one came first on the class path. The build now deletes it.
 - `jcmd`, which is in the runtime, cannot attach while `/tmp` is read-only.
+
+## Fixtures
+
+`record.py` now builds the archive and records that, so the fixtures come from what is shipped. A recorded link holds only the common kinds of message, so `MessageSpecimens` adds a frame of every kind, and a test fails if a kind has none.
+An index, a staged transfer and the view of the fleet can all be made again, so a build that could not read them would still give right answers. Their tests therefore check that the old files were *used*. With those files spoilt, all three failed.
 
 ## Smaller decisions
 
