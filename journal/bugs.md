@@ -54,3 +54,5 @@
 | Only a client's write made derived data give way, so an index could keep a full disk from ever catching up | an attack on the new index | A replica whose peers' writes wait for room asks for it every second. |
 | A conditional write of many records queued behind long reads while it held memory for bodies, and plain PUTs waited 43 s | the same attack | Such writes have a limit and a queue of their own. No test holds this, since it would have to be timed. |
 | That mend was not enough: a twin that lagged for a moment moved the shared lease forward | the store's simulation: seed 710500004119 | Leases are held by processes, and not by names. |
+| 3,900 clients that asked for the metrics of 2,400 replicas, or even for `/health`, held a PUT up for 30 s, since each built the whole view on the loop | the last attack | Reports are made four at a time, and `/health` reads two flags. |
+| Patterns that are slow to compile held up conditional writes for 12 s, through a permit that the two shared | the last attack | They share none, and such patterns count for more of `regex_size`. |

@@ -24,12 +24,19 @@ final class Regex {
     private static final Pattern MAY_NOT_FOLD =
             Pattern.compile("[\\x{1c80}-\\x{1c88}]|[^\\x{1c80}-\\x{10ffff}]-\\\\?[\\x{1c80}-\\x{10ffff}]|\\\\x\\{");
 
+    /** To ignore case in a range, the compiler looks up each of its characters. A wide one takes a millisecond. */
+    private static final Pattern WIDE_RANGE = Pattern.compile("-\\\\?[\\x{800}-\\x{10ffff}]");
+
+    private static final int WIDE_RANGE_SIZE = 200;
+
     private static final int CHARS_BETWEEN_CHECKS = 256;
 
     private final Pattern pattern;
+    private final int foldingSize;
 
-    private Regex(Pattern pattern) {
+    private Regex(Pattern pattern, int foldingSize) {
         this.pattern = pattern;
+        this.foldingSize = foldingSize;
     }
 
     static Regex parse(InputNode source, @Nullable InputNode options) {
@@ -45,8 +52,13 @@ final class Regex {
                 !ignoresCase || !MAY_NOT_FOLD.matcher(text).find(),
                 "a pattern that ignores case cannot have \\x{...}, U+1C80 to U+1C88, or a range that spans those."
                         + " Write the characters themselves, or a class such as \\pL.");
+        int foldingSize = 0;
+        for (var range = WIDE_RANGE.matcher(text); ignoresCase && range.find(); ) {
+            foldingSize += WIDE_RANGE_SIZE;
+        }
+        source.requireWithin(Limit.REGEX_SIZE, foldingSize);
         try {
-            return new Regex(Pattern.compile(text, flags));
+            return new Regex(Pattern.compile(text, flags), foldingSize);
         } catch (PatternSyntaxException e) {
             throw source.wrong(e.getDescription() + ". Use RE2's syntax, which has no backreferences or lookaround.");
         }
@@ -54,7 +66,7 @@ final class Regex {
 
     /** What counts towards {@link Limit#REGEX_SIZE}. */
     int size() {
-        return Math.max(pattern.pattern().length(), pattern.programSize());
+        return Math.max(pattern.pattern().length(), pattern.programSize()) + foldingSize;
     }
 
     /** @param requireWanted is run now and then, and may throw */

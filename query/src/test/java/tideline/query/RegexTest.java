@@ -46,6 +46,12 @@ class RegexTest {
     }
 
     @Test
+    void wideRangesThatIgnoreCaseAreFewSinceEachIsSlowToCompile() {
+        assertTrue(regex("(?i)[\u4e00-\u9fa5]x").isFoundIn("\u4e2dX", () -> {}));
+        assertThrows(BadQueryException.class, () -> regex("(?i)[" + "\u1c89-\uffff".repeat(11) + "]"));
+    }
+
+    @Test
     void everydayRepeatsAreAccepted() {
         Regex uuid = regex("^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$");
         assertTrue(uuid.isFoundIn("123e4567-e89b-12d3-a456-426614174000", () -> {}));

@@ -193,6 +193,10 @@ public final class Replica {
         return !installation.hasNothingStaged() || !snapshots.isEmpty();
     }
 
+    public boolean isDiskFull() {
+        return committer.isDiskFull();
+    }
+
     /** Whether peers' writes are waiting for room on the disk, which derived data should then give up. */
     public boolean wantsRoom() {
         return committer.isDiskFull() || applier.foundDiskFull() || installation.wantsRoom();

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import tideline.base.budget.Limit;
 import tideline.base.disk.DiskFullException;
@@ -48,6 +49,7 @@ import tideline.store.api.StoreDamagedException;
 
 /** The HTTP API: its routes, who may call each, and what every answer carries. */
 public final class HttpApi implements Handler {
+    private static final int REPORTS_AT_ONCE = 4;
     private static final String WAIT = "wait_for&timeout";
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
@@ -56,6 +58,7 @@ public final class HttpApi implements Handler {
     private final Metrics metrics;
     private final RecordReads reads;
     private final Quota readsUnderWay = new Quota(Limit.READS);
+    private final Semaphore reporting = new Semaphore(REPORTS_AT_ONCE, true);
     private final List<Route> routes;
 
     public HttpApi(
@@ -96,12 +99,12 @@ public final class HttpApi implements Handler {
                 Route.of("GET /v1/digest?" + WAIT, READ, reads::digest),
                 Route.of("GET /v1/changes?collection&from&ticket&" + WAIT, READ, afterWaiting(changeFeeds::follow)),
                 Route.of("POST /v1/tickets", READ, _ -> tokens.get().issueTicket()),
-                Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(_ -> statusCalls.clocks())),
-                Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(_ -> statusCalls.status())),
-                Route.of("GET /v1/fleet?" + WAIT, READ, afterWaiting(_ -> fleetCalls.list())),
+                Route.of("GET /v1/clocks?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.clocks()))),
+                Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.status()))),
+                Route.of("GET /v1/fleet?" + WAIT, READ, afterWaiting(inTurn(_ -> fleetCalls.list()))),
                 Route.of("DELETE /v1/fleet/*", ADMIN, fleetCalls::retire),
                 Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(backups::take)),
-                Route.of("GET /metrics", READ, _ -> statusCalls.prometheus()),
+                Route.of("GET /metrics", READ, inTurn(_ -> statusCalls.prometheus())),
                 Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),
                 Route.of("GET /openapi.json", PUBLIC, _ -> StaticPages.openApi()),
                 Route.of("GET /page/*", PUBLIC, StaticPages::part),
@@ -175,6 +178,15 @@ public final class HttpApi implements Handler {
     /** An operator must be able to see what is wrong with a replica that is refusing reads. */
     private static boolean isReport(Route route) {
         return route.access() == PUBLIC || REPORTS.contains(route.path());
+    }
+
+    /** A report grows with the fleet. It is made on the loop, which writes need too, and held until its client has read it. */
+    private Route.Action inTurn(Route.Action report) {
+        return call -> {
+            call.request().acquire(reporting);
+            call.authorisation().require();
+            return report.answer(call);
+        };
     }
 
     private Route.Action afterWaiting(Route.Action action) {

@@ -11,6 +11,7 @@ import tideline.server.api.json.StateHeader;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.sync.model.ClockMaps;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 
 /** The calls in which a replica tells of itself. */
@@ -30,15 +31,15 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
 
     /** Healthy means able to save a write. A train in a tunnel is healthy, and restarting it would mend nothing. */
     public Response health() throws IOException {
-        ReplicaStatus status = replica.status();
-        if (status.diskFull()) {
+        ReplicaState state = replica.state();
+        if (replica.isDiskFull()) {
             throw Problem.unavailable("The disk is full. Free some space; reads go on meanwhile.");
         }
         Response healthy = JsonOutput.object(200, json -> {
             json.writeBooleanField("healthy", true);
-            json.writeStringField("state", status.state().toString());
+            json.writeStringField("state", state.toString());
         });
-        return StateHeader.stamp(healthy, status.state());
+        return StateHeader.stamp(healthy, state);
     }
 
     public Response clocks() throws IOException {

@@ -89,6 +89,10 @@ public final class BlockingReplica {
         return ask(replica::status);
     }
 
+    public boolean isDiskFull() throws IOException {
+        return ask(replica::isDiskFull);
+    }
+
     public Optional<FleetView> fleetView() throws IOException {
         return ask(replica::fleetView);
     }

@@ -118,7 +118,7 @@ public final class ReadScheduler {
         }
     }
 
-    /** For bounded work that would keep a carrier thread from writes, and that must not wait behind long reads. */
+    /** For work that reads no records, but would keep a carrier thread from writes for milliseconds. */
     public <T> T aside(Work<T> work, Request request) throws IOException {
         try {
             request.acquire(aside);
@@ -177,7 +177,8 @@ public final class ReadScheduler {
         });
     }
 
-    private <T> T onPlatformThread(Work<T> work) throws IOException {
+    /** For a caller that itself sees to it that there is little such work at a time. */
+    public <T> T onPlatformThread(Work<T> work) throws IOException {
         var done = new CompletableFuture<T>();
         threads.execute(() -> {
             try {

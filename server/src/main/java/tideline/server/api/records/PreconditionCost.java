@@ -50,7 +50,7 @@ public final class PreconditionCost {
         if (!keys.isEmpty() && !areLight(keys)) {
             request.join(underWay);
             request.acquire(heavy);
-            scheduler.aside(() -> weigh(keys, request), request);
+            scheduler.onPlatformThread(() -> weigh(keys, request));
         }
     }
 
