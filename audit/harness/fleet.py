@@ -37,18 +37,22 @@ class Replica:
         self.links, self.environment, self.disk, self.process = {}, {}, f"{label}#0", None
 
     def dials(self, *peers):
+        """A train dials another train as a neighbour. Such a link is noted apart, since it can vouch for no state."""
         for peer in peers:
-            def note(passable, to=peer.label):
-                self.fleet.note("link", replica=self.label, peer=to, passable=passable)
+            def note(passable, to=peer):
+                self.fleet.note("neighbour" if self.is_neighbour(to) else "link", replica=self.label, peer=to.label, passable=passable)
             self.links[peer] = Link(self.fleet.host, peer.listen, note)
             note(True)
         return self
 
+    def is_neighbour(self, peer):
+        return self.role == peer.role == "train"
+
     def arguments(self):
         flags = ["--name", self.name, "--role", self.role, "--data", self.data, "--http", "%s:%d" % self.http]
-        flags += ["--listen", "%s:%d" % self.listen] if self.role == "depot" else []
-        for link in self.links.values():
-            flags += ["--peer", link.address]
+        flags += ["--listen", "%s:%d" % self.listen] if self.role == "depot" or any(map(self.is_neighbour, self.links)) else []
+        for peer, link in self.links.items():
+            flags += ["--neighbour" if self.is_neighbour(peer) else "--peer", link.address]
         return [str(flag) for flag in flags + self.flags]
 
     def launch(self, arguments=None):
