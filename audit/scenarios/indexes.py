@@ -118,6 +118,18 @@ class Crews:
         query = {"collection": "assets", "selector": selector, "limit": 10000, "conflicts": "any"}
         self.assets.look(replica, "indexes", lambda: replica.call("POST", "/v1/query", query), selects)
 
+    def page_and_count(self, replica, query):
+        """At rest, and with each page from any replica."""
+        records = replica.get("/v1/records/defects?limit=10000").json["records"]
+        due = sorted((record for record in records if selectors.matches(record, query["selector"], "conflicts" in query)),
+                     key=lambda record: selectors.rank(record, query["sort"]))
+        pages = [replica.call("POST", "/v1/query", query).json]
+        while bookmark := pages[-1]["bookmark"]:
+            pages.append(self.trial.random.choice(self.trial.fleet.replicas).call("POST", "/v1/query", query | {"bookmark": bookmark}).json)
+        self.trial.equal("indexes", [record["id"] for page in pages for record in page["records"]], [record["id"] for record in due], f"pages of {query}")
+        counting = {name: query[name] for name in query.keys() - {"sort", "limit"}} | {"count": True}
+        self.trial.equal("indexes", replica.call("POST", "/v1/query", counting).json.get("count"), len(due), f"the count of {query}")
+
     def judge(self, after):
         trial, replicas = self.trial, self.trial.fleet.replicas
         self.assets.stop()
@@ -128,6 +140,7 @@ class Crews:
             trial.check("indexes", ready, f"{replica.label} has an index that is not ready, 60 s after {after}")
             for _ in range(10):
                 self.ask(replica, trial.random)
+                self.page_and_count(replica, some_query(trial.random) | {"limit": 97})
         trial.check("checker", all(self.seen[case] for case in (*INDEXES, "by a conflict alone")), f"answers: {self.seen}")
 
 
@@ -233,3 +246,40 @@ def indexes_through_snapshots(trial):
     west.lose_disk().start()
     time.sleep(6)
     crews.judge("snapshots")
+
+
+@scenario(seconds=130)
+def indexes_in_large_catch_ups(trial):
+    """Backlogs large enough for an index's bulk paths: a delta, a compacted transfer, and all of it onto an empty disk."""
+    depot = trial.fleet.depot("depot")
+    train = trial.fleet.train("train").dials(depot)
+    trial.fleet.start()
+    assets, link, chance = Overwrites(trial, depot, records=40000, size=40), train.links[depot], random.Random(trial.random.random())
+    depot.call("PUT", "/v1/indexes/assets/by-group", {"fields": ["group", "n"]})
+    train.shows(assets.write(60000))
+
+    def ask():
+        group = chance.randrange(GROUPS)
+        query = {"collection": "assets", "selector": {"group": group}, "sort": [{"n": "desc"}], "limit": 10000}
+        assets.look(train, "indexes", lambda: train.call("POST", "/v1/query", query), lambda body: body.group == group)
+
+    for route in "delta", "compacted", "empty disk":
+        link.cut()
+        last = assets.write(400_000 if route != "empty disk" else 10)
+        if route == "empty disk":
+            train.lose_disk().start()
+        link.piece, carried, killed = 32768, link.carried["down"], False
+        link.heal(300_000 if route == "compacted" else None)
+        deadline = time.time() + 120
+        while not train.shows(last, 1) and time.time() < deadline:
+            ask()
+            if not killed and link.carried["down"] > carried + (1_500_000 if route == "compacted" else 10_000_000):
+                killed = True
+                train.kill()
+                train.start()
+        trial.check("convergence", train.shows(last, 1), f"{route}: not caught up in 120 s")
+        trial.check("checker", route != "compacted" or until(lambda: train.status()["received"]["compacted"], 5), "nothing came compacted")
+        for _ in range(GROUPS):
+            ask()
+    trial.converges("large catch-ups")
+    assets.judge([])

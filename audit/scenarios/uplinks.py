@@ -129,7 +129,7 @@ def moving_to_another_depot(trial):
         part(*trains)
         if not west_has_it:
             west.links[east].cut()
-        fill(east, f"bulk-{west_has_it}", 16000, trial.random, 500)
+        fill(east, f"bulk-{west_has_it:d}", 16000, trial.random, 500)
         last = mark(east, name := f"end-{west_has_it}")
         if west_has_it:
             west.shows(last)
