@@ -110,14 +110,16 @@ def side_by_side_in_a_tunnel(trial):
     trial.converges("a tunnel")
 
 
-@scenario(seconds=110)
+@scenario(seconds=170)
 def followers_are_judged_by_their_depot(trial):
     """Whatever keeps the fetcher from bringing a write, a follower must get it, and not be current meanwhile."""
     east, west = two_depots(trial.fleet)
     trains = yard(trial.fleet, [east, west], 3)
     between = [link for train in trains for peer, link in train.links.items() if peer.role == "train"]
     for trouble in "a slow yard", "a slow fetcher", "a paused fetcher", "a fetcher beyond a partition":
-        trial.check("checker", until(lambda: len(followers(trains)) == 2, 90), f"no tree before {trouble}")
+        # A train goes on avoiding a fetcher that failed it for as long as the fleet is idle.
+        is_a_tree = until(lambda: mark(east, "pulse") and len(followers(trains)) == 2, 90, pause=0.5)
+        trial.check("neighbours", is_a_tree, f"no tree before {trouble}")
         fetcher = next(train for train in trains if train not in followers(trains))
         own = next(peer for peer in fetcher.links if peer.role == "depot")
         source = west if own is east else east
