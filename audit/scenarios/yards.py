@@ -139,3 +139,19 @@ def followers_are_judged_by_their_depot(trial):
         fetcher.resume()
         trial.fleet.heal()
         trial.converges(trouble)
+
+
+@scenario(seconds=30)
+def a_follower_at_a_restoring_depot(trial):
+    east, west = two_depots(trial.fleet)
+    trains = yard(trial.fleet, [east, west], 2)
+    trial.converges("a start")
+    follower = until(lambda: followers(trains), 30)[0]
+    own = next(peer for peer in follower.links if peer.role == "depot")
+    east.links[west].cut()
+    west.links[east].cut()
+    own.lose_disk().start()
+    becomes(trial, "current", follower, "catching-up", 20, "its own depot is restoring")
+    stays(trial, "current", [follower], {"catching-up"}, 8, "its own depot is restoring")
+    trial.fleet.heal()
+    trial.converges("a follower's depot was wiped")
