@@ -40,6 +40,19 @@ class RecoveryFromDamageTest {
     private int written;
 
     @Test
+    void aDepotWhoseViewOfTheFleetCannotBeReadOrWrittenCarriesOn(@TempDir Path home) throws Exception {
+        TestServer.depot(home, "depot-1").close();
+        Path file = home.resolve("depot-1/log/fleet");
+        Files.delete(file);
+        Files.createDirectories(file.resolve("in the way"));
+
+        try (var depot = TestServer.depot(home, "depot-1")) {
+            Thread.sleep(1_000);
+            depot.put("/v1/records/c/1", "{}").expect(200);
+        }
+    }
+
+    @Test
     void oneWrongByteInTheOnlyCopyIsRepaired() throws Exception {
         String before;
         try (var train = train(NOBODY)) {
