@@ -57,3 +57,4 @@
 | 3,900 clients that asked for the metrics of 2,400 replicas, or even for `/health`, held a PUT up for 30 s, since each built the whole view on the loop | the last attack | Reports are made four at a time, and `/health` reads two flags. |
 | Patterns that are slow to compile held up conditional writes for 12 s, through a permit that the two shared | the last attack | They share none, and such patterns count for more of `regex_size`. |
 | An IO error on the file that keeps the view of the fleet stopped a depot, though it is derived data | the last attack | It is optional work, like scrubbing. |
+| With a low `--uplink`, waits of 14 s were quoted as 2 s or as nine hours, so trains did not move to an idle depot | the last independent check | The quote goes by the stated rate. |

@@ -30,6 +30,7 @@ final class LinkMeter {
     private static final double PEAK_KEPT = 0.99;
 
     private final LongSupplier sentBytes;
+    private final long statedRate;
 
     /** Of the trains' backlogs alone. Urgent streams cannot be stopped for a probe, so they count as other traffic. */
     private final CapacityEstimator backlogs = new CapacityEstimator();
@@ -53,7 +54,9 @@ final class LinkMeter {
     private long crowdedUntilMillis = Long.MIN_VALUE;
     private long urgentCrowdUntilMillis = Long.MIN_VALUE;
 
-    LinkMeter(LongSupplier sentBytes, long nowMillis) {
+    /** @param statedRate in bytes a second, or 0 if the operator gave none */
+    LinkMeter(LongSupplier sentBytes, long statedRate, long nowMillis) {
+        this.statedRate = statedRate;
         this.sentBytes = sentBytes;
         periodStartMillis = nowMillis;
     }
@@ -137,7 +140,9 @@ final class LinkMeter {
     }
 
     private double capacity() {
-        return backlogs.capacity() + urgentBytesPerSecond;
+        double measured = backlogs.capacity() + urgentBytesPerSecond;
+        // A low stated rate is kept by sending a large message and then pausing, so any one period says little.
+        return statedRate == 0 ? measured : Math.clamp(measured, statedRate / 2.0, (double) statedRate);
     }
 
     private void estimateFrom(List<ScheduledBacklog> measured) {

@@ -42,8 +42,8 @@ public final class UplinkScheduler {
 
     public UplinkScheduler(Environment env) {
         this.env = env;
-        link = new LinkMeter(() -> env.counters().bytesSent, env.nowMillis());
         long stated = env.tuning().uplinkBytesPerSecond();
+        link = new LinkMeter(() -> env.counters().bytesSent, stated, env.nowMillis());
         statedRate = stated == 0 ? null : new TokenBucket(stated, () -> env.counters().bytesSent, env.nowMillis());
     }
 
