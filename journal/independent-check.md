@@ -4,7 +4,7 @@ Written by someone who wrote none of Tideline and did not read its tests, rig or
 behind proxies of its own, and knows replicas only by their flags, ports and data folders. Source was read only to explain findings.
 A second such person judged the checks that had been replaced, added what the documents had come to claim, and made the runs on f013a46 and 5e1a4e6.
 A third made the run on 758644e, with the checks unchanged. A fourth read the changes since c064007, aimed ten more scenarios at them,
-and made the runs from ad5abd1 on. A fifth checked [what was added after 9e0b540](#the-round-after-9e0b540).
+and made the runs from ad5abd1 on. A fifth checked [what was added after 9e0b540](#the-round-after-9e0b540), and a sixth [what 0.2.0 added last](#the-round-before-020).
 
     audit/run                       # everything, with a fresh seed; a verdict for each claim; exit code 1 unless all held
     audit/run --seed N retention    # one scenario. The seed fixes the choices, though not the timing.
@@ -230,3 +230,50 @@ with two abandoned transfers, `between_partitioned_depots` lifts the link's cap 
 Both have since been restored. The link stays capped throughout, and the delta has 180 s where it had 90 s capped and then 120 s uncapped. And `return_under_a_live_lease`
 brings a train back to a depot whose log is kept by the lease of an interrupted snapshot, asserts that this is so and that removals in that log have been reclaimed, and holds
 the train to the merge model. With seed 342327319 these two held, as did `interrupted_whole_snapshots` and the scenario with one abandoned transfer.
+
+## The round before 0.2.0
+
+The sixth checker wrote none of Tideline, and added 7 claims and 15 scenarios, for the new index, neighbours, the depot's queue and the view of the fleet.
+No run showed a wrong answer, a hole, a lost write, a false `current`, or a replica that ended. **Two scenarios failed, both over time:** findings 16 and 17.
+
+One oracle is new (`oracle/selectors.py`). Every replica edits the same records, and each query is made between two scans. Every write numbers itself in its record, so a record that both scans
+show alike was so at the query's instant too, and the checker's own reading of queries.md says whether and where the answer must have it. A record that may be deleted is judged only if the replica's map did not move.
+That an answer is of one instant as a whole is checked against one client's numbered writes, as before.
+
+| verdict line | claims, and where they are made | how it is checked |
+|---|---|---|
+| indexes | The same as a scan, at one instant, with all that was shown before; `_id`, `"conflicts":"any"` and the new operators; bookmarks at any replica; counts (queries) | Under faults, through deltas, compacted transfers and snapshots that are killed or change depot. Index files are flipped, cut short and deleted, under running, killed and stopped replicas, and put beside an older store. Indexes are redefined. |
+| neighbours | Writes cross with no depot; whichever train reaches one delivers all, without a snapshot; the tree forms again (neighbours) | Histories of four trains and two depots, with tunnels, old disks and wipes, which also judge order, durability and `current`. A train's disk is destroyed in a tunnel that outlasts the retention. |
+| current | A follower is judged by its own depot (neighbours) | A slow yard; a fetcher that is slow, paused or beyond a partition; a follower's depot that is restoring |
+| unsent | A neighbour satisfies `wait_for=peer`, and never lowers `unsent_writes` (I, neighbours) | Known counts in a tunnel. Under faults, some depot must have each write that is not counted. |
+| queue | Uploads and live streams do not wait; nobody starves or falls silent; load compacts nothing (depot-link) | Six gaps of overwrites at `--uplink 8Mbit`, also with pauses, resets and a killed depot; one long gap while shorter ones keep coming |
+| uplink | No more is sent than was stated (depot-link) | The proxies' bytes, over the whole queue |
+| moving | A train moves to a sooner depot, only if that holds what it waits for, and is not current without it (depot-link) | An idle depot that first lacks the backlog, and then has it |
+| fleet-view | Each standing, everywhere within 10 s; nothing is forgotten; retiring (fleet-view) | A chain of three depots under load, each killed, paused, wiped or restored. The checker allows 2 s for its own timing. |
+
+With `neighbour-counts-as-sent`, `neighbour-writes-dropped` and `neighbour-follower-ignores-depot` from `lab/planted` in one build, the new scenarios caught all three.
+`store-index-kills-the-dead` was in that build too, and **escaped** the one index scenario that was run against it, `indexes_through_deltas`.
+
+**Not checked.** `--neighbour auto`, neighbours with TLS, a yard of more than four, and that each write crosses a yard's link once. A depot that finds out its link's rate without `--uplink`, and any rate but 8 Mbit/s.
+An index of more than 40,000 records with its answers compared, one that is paused for room, `$options`, and `fields`. `seconds_until_snapshot`, `follows`, the fleet's metrics and its page.
+
+### Findings
+
+| | what | scenario | found on |
+|---|---|---|---|
+| 16 | **At a low `--uplink`, waiting trains did not move to an idle depot.** Four finished after 8, 17, 25 and 33 s. The depot quoted 0 s, then 15,788 s, then 1 s for a wait of 5 s: it sends a block of 2.5 MB at once and then pauses, and takes the burst for its link's capacity. | `moving_to_another_depot` | e56aa79 |
+| 17 | **One of four sorts by 2.4 GB of keys got no answer in 240 s,** on a busy machine. Timed apart, c04ba8c answered all four in 77 s, and aa8e88d three in 105 s and the last in 170 s, since only three fit `PAUSED_QUERIES`. | `greedy_queries` | e56aa79 |
+
+No old scenario had to be replaced. Two new ones were wrong as first written. One used a collection's name with a capital letter. The other waited for a yard to join up again while nothing was written,
+whereas a train goes on avoiding a fetcher until writes come; it now writes while it waits, for the same 90 s.
+
+### Runs
+
+| commit | seed | scenarios | outcome |
+|---|---|---|---|
+| e56aa79 | 388959492 | the old 78, eight at a time on 14 cores, in 658 s, at a load average of up to 320 | **Finding 17.** The rest held, except that two lacked libfaketime and the previous release. |
+| e56aa79, 4c00bbb | 614634446, 436250384 | those two, `mixed_fleet` and `wall_clocks_years_apart` | held |
+| e56aa79 | a fresh one for each; 780342549 for the finding | the new 15, as they were written | **Finding 16,** and the two wrong checks. The rest held. |
+| 4c00bbb | 278138551 | the five of `.ci/run`, in 52 s on 12 cores | held |
+| 4c00bbb | 19761316 | the same five, in turn on two cores, in 163 s | held |
+| 4c00bbb | 585172630 | the new 15, seven at a time on 12 cores, in 194 s | **16 again.** The other 14 held. |
