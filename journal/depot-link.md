@@ -66,7 +66,8 @@ For the last, we first doubted only backlogs that had been seen running beside a
 prefer what it was really delivering. The next run did the same again, and this time we had its logs. The train was the last of 39 that had fallen behind together, and the depot's ten seconds of doubt had run out.
 Its gap was made by load, so now a live stream is not compacted within five minutes of such a crowd.
 The third run did it yet again, to a train that had become `current` a tenth of a second before, with 2,187 writes to go. The depot had believed the train's own figure for what was left, although it had sent it all, and had so
-forgotten that this was a live stream. It now refuses a live stream that it has nothing queued for.
+forgotten that this was a live stream. It now refuses a live stream that it has nothing queued for. In the one run since, at `2883e40`, nobody came compacted and no link fell silent: the median took 40.7 s and the worst 73.9, on ten cores of a busy machine.
+That last mend has no test in the simulator, and one clean run is weak evidence against a fault that struck one train in 39.
 
 ## Moving to a depot that has nothing
 
