@@ -58,3 +58,4 @@
 | Patterns that are slow to compile held up conditional writes for 12 s, through a permit that the two shared | the last attack | They share none, and such patterns count for more of `regex_size`. |
 | An IO error on the file that keeps the view of the fleet stopped a depot, though it is derived data | the last attack | It is optional work, like scrubbing. |
 | With a low `--uplink`, waits of 14 s were quoted as 2 s or as nine hours, so trains did not move to an idle depot | the last independent check | The quote goes by the stated rate. |
+| Four sorts by values of 1 MB that differ only at their ends took up to 170 s, where they had taken 77 before long reads had a budget | the last independent check | Each such key is coded once against one other, and is no longer read again for each comparison. |

@@ -1,5 +1,6 @@
 package tideline.query;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -19,12 +20,23 @@ public final class TopKeys {
     /** The objects around each key. */
     private static final int OVERHEAD_BYTES = 100;
 
+    private static final int OFFSET_CODE_BYTES = 21;
+
+    /**
+     * @param offsetCode of its first value, against the {@link #anchor}'s, if the two start alike. Keys whose codes differ
+     *     are in the order of their codes.
+     */
+    private record Kept(SortKey key, byte @Nullable [] offsetCode) {}
+
     private final Sort sort;
     private final @Nullable SortKey after;
     private final int maxCount;
     private final UnaryOperator<SortKey> readWhole;
-    private final NavigableSet<SortKey> kept = new TreeSet<>(this::compare);
+    private final NavigableSet<Kept> kept = new TreeSet<>(this::compareKept);
     private @Nullable SortKey firstDropped;
+
+    /** The first key whose first value was cut short. Values that share a long start usually all share it. */
+    private @Nullable SortKey anchor;
 
     /** It is compared with a dozen others on its way in, so it is not read again for each. */
     private @Nullable SortKey lastOffered;
@@ -60,22 +72,49 @@ public final class TopKeys {
     void offer(SortKey key) {
         if (wants(key)) {
             lastOffered = key;
-            kept.add(cutShort(key));
+            kept.add(new Kept(cutShort(key), offsetCode(key)));
             lastOffered = null;
             if (kept.size() > maxCount) {
-                firstDropped = kept.removeLast();
+                firstDropped = kept.removeLast().key();
             }
         }
     }
 
     List<String> ids() {
-        return kept.stream().map(SortKey::idText).toList();
+        return kept.stream().map(each -> each.key().idText()).toList();
     }
 
     /** Where the next page starts, or null if there is none. */
     @Nullable
     Bookmark bookmark() {
-        return firstDropped == null ? null : Bookmark.at(whole(kept.getLast()));
+        return firstDropped == null ? null : Bookmark.at(whole(kept.getLast().key()));
+    }
+
+    private int compareKept(Kept one, Kept other) {
+        int order = one.offsetCode() instanceof byte[] mine && other.offsetCode() instanceof byte[] theirs
+                ? sort.compareFirst(1, List.of(mine), List.of(theirs))
+                : 0;
+        return order != 0 ? order : compare(one.key(), other.key());
+    }
+
+    /** As in offset-value coding: which side of the anchor it is on, where the two first differ, and its next bytes. */
+    private byte @Nullable [] offsetCode(SortKey key) {
+        if (key.values().isEmpty() || key.values().getFirst().length < KEPT_BYTES) {
+            return null;
+        }
+        anchor = anchor == null ? cutShort(key) : anchor;
+        byte[] value = key.values().getFirst();
+        if (!Arrays.equals(value, 0, KEPT_BYTES, anchor.values().getFirst(), 0, KEPT_BYTES)) {
+            return null;
+        }
+        byte[] base = whole(anchor).values().getFirst();
+        int side = Integer.signum(Collation.compare(value, base));
+        int offset = side == 0 ? value.length : Arrays.mismatch(value, base);
+        // The later that a value departs from the anchor's, the nearer to it that it is.
+        ByteBuffer code =
+                ByteBuffer.allocate(OFFSET_CODE_BYTES).put((byte) (side + 1)).putInt(side > 0 ? ~offset : offset);
+        code.put(value, offset, Math.min(code.remaining(), value.length - offset));
+        return Arrays.copyOf(code.array(), code.position());
     }
 
     private int compare(SortKey one, SortKey other) {

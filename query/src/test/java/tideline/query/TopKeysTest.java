@@ -29,6 +29,12 @@ class TopKeysTest {
         assertTrue(reads <= 3, reads + " records were read again");
     }
 
+    @Test
+    void valuesThatShareALongStartAreReadAgainAboutOnceEach() {
+        assertSorts(500, 499, () -> "x".repeat(1_000 + random.nextInt(20)) + random.nextLong());
+        assertTrue(reads < 600, reads + " records were read again");
+    }
+
     private void assertSorts(int count, int limit, Supplier<String> texts) {
         Supplier<byte[]> values =
                 () -> JsonValue.parse(('"' + texts.get() + '"').getBytes(UTF_8)).key();
