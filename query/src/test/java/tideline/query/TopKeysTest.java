@@ -31,7 +31,7 @@ class TopKeysTest {
 
     @Test
     void valuesThatShareALongStartAreReadAgainAboutOnceEach() {
-        assertSorts(500, 499, () -> "x".repeat(1_000 + random.nextInt(20)) + random.nextLong());
+        assertSorts(500, 499, () -> "x".repeat(1_000 + random.nextInt(5)) + random.nextLong());
         assertTrue(reads < 600, reads + " records were read again");
     }
 
