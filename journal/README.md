@@ -81,4 +81,5 @@ What older pages call a *removal* is now a tombstone.
 - [The shipped store under seeded faults](store-simulation.md)
 - [Checking five promises from outside, for 2,400 replicas](checking-from-outside.md)
 - [The independent check](independent-check.md)
+- [The benchmarks' history](benchmark-history.md). **Partly superseded** by [BENCHMARKS.md](../BENCHMARKS.md).
 - [Bugs, and what found them](bugs.md)

@@ -22,7 +22,7 @@ disk but the log's. The price is that a read searches each run, and a restart re
 | 18 million in full blocks, on 4 cores, before compaction | 2.2 to 3.0 µs a write in a new JVM; 1.4 in a warm one |
 | 97 million onto 10 million preloaded assets, on 10 cores | 2.6 million a second; 3.4 µs a write; 2.1 GB at the peak |
 
-[BENCHMARKS.md](../BENCHMARKS.md) has whole replicas on a quiet machine. We took the limit with many cores to be that flushes
+[The benchmarks' history](benchmark-history.md) has whole replicas on a quiet machine. We took the limit with many cores to be that flushes
 take turns. It was [something else](long-backlogs.md).
 
 ## What helped, and what did not

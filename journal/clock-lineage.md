@@ -10,7 +10,7 @@ a new clock. But 2,400 writers restarting daily would then grow every map by 2,4
 | One counter a writer, plus an epoch | 2,400 entries | a restored disk reuses the epoch too |
 | A clock names its parents, and a map keeps only heads | 2,400 entries, about 27 KB | chosen |
 
-The sizes are arithmetic, at 11 bytes an entry. The measured handshake is in BENCHMARKS.md.
+The sizes are arithmetic, at 11 bytes an entry. The measured handshake is in [the benchmarks' history](benchmark-history.md).
 
 A restored disk makes a fork, which shows as a second head until the writer's next clock names both. A clock is opened by
 its first write, so a restart without writes costs nothing. The opening travels in the block with tick 1 and takes no tick

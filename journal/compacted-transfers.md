@@ -1,7 +1,7 @@
 # Compacted transfers, and snapshots that survive interruption
 
 [docs/long-gaps.md](../docs/long-gaps.md) describes what was built. How the depot makes such a transfer cheaply is in
-[prepared-snapshots.md](prepared-snapshots.md), and the full-size figures are in [BENCHMARKS.md](../BENCHMARKS.md).
+[prepared-snapshots.md](prepared-snapshots.md), and the full-size figures are in [the benchmarks' history](benchmark-history.md).
 
 ## The problem
 

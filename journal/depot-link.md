@@ -3,7 +3,7 @@
 **The problem.** Every early run gave a depot a link without limit. With 500 Mbit/s for all its trains, `0424b4a` served 39 returning trains at once: the median took 72 s and the last 83.
 Thirteen took their share for a slow link of their own, switched to compacted, and were no quicker for it. A second depot had room for half of that time, and nobody went there.
 
-[docs/depot-link.md](../docs/depot-link.md) describes what was built, and [BENCHMARKS.md](../BENCHMARKS.md#when-the-depots-link-is-the-narrow-one) has the runs. This page says why, and what went wrong.
+[docs/depot-link.md](../docs/depot-link.md) describes what was built, and [the benchmarks' history](benchmark-history.md#when-the-depots-link-is-the-narrow-one) has the runs. This page says why, and what went wrong.
 
 An earlier set of runs, in the simulator and on real machines, guided the commits from `0f49df1` to `62efa03`. **Its figures were not kept.** Everything here was measured again afterwards.
 

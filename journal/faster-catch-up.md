@@ -1,7 +1,7 @@
 # Looking for another quarter in the ten-minute catch-up
 
 **The problem.** A train on four cores should take 18 million writes 1.25 times as fast as it did at `0424b4a`. **We did not get there**, and kept none of the changes below.
-[Run alternately](../BENCHMARKS.md#against-0424b4a), the medians are 6.57 s then and 6.82 s now, which is within the noise.
+[Run alternately](benchmark-history.md#against-0424b4a), the medians are 6.57 s then and 6.82 s now, which is within the noise.
 
 ## Where the time goes
 

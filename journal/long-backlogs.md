@@ -6,7 +6,7 @@ waited up to a second. We had blamed flushes that take turns within a 2 GB heap.
 Each figure is one run of 150 to 250 million writes. "Quiet" is an otherwise idle 32-core machine, with the train on 28 cores.
 "Busy" is 10 cores of a shared one, where runs of one commit differ by a fifth. These trials ran `bench catch-up`'s homecoming on one kept
 history with one seed, **checked no data**, and used builds with timing and switches added, which were not committed. The hashes name the nearest commit.
-[BENCHMARKS.md](../BENCHMARKS.md) has checked runs, with fresh seeds.
+[The benchmarks' history](benchmark-history.md) has checked runs, with fresh seeds.
 
 | step | quiet, million a second | busy | the train's worst read |
 |---|---|---|---|

@@ -33,7 +33,7 @@ so the 45-second rule decides as it would there. That reproduces bytes and decis
 
 ## The rule that counts the train's cores, at full size
 
-The old rule left 90 minutes as a delta, which took 48 to 80 s. We ran seven gaps at `62efa03`, and [all were under 46 s](../BENCHMARKS.md#time-and-bytes-against-the-length-of-the-outage).
+The old rule left 90 minutes as a delta, which took 48 to 80 s. We ran seven gaps at `62efa03`, and [all were under 46 s](benchmark-history.md#time-and-bytes-against-the-length-of-the-outage).
 Preparing took 11 minutes, the seven trials 13, and the exact one 5.
 
     bin/tideline bench gaps --assets 100000000 --keep kept --history /dev/shm/history --one-departure --no-digest --gaps 6h,3h,120m,90m,75m,60m,30m

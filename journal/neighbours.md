@@ -79,7 +79,7 @@ Our wrong assumption behind three of them was that a backlog in the tree is alwa
 
 ## What we measured
 
-[BENCHMARKS.md](../BENCHMARKS.md#neighbours) has the tables. Each case was run once, at `d33a891` unless it says otherwise.
+[The benchmarks' history](benchmark-history.md#neighbours) has the tables. Each case was run once, at `d33a891` unless it says otherwise.
 
 | case | twelve neighbours | one train alone |
 |---|---|---|

@@ -6,7 +6,7 @@ We wanted a form that costs a depot next to nothing for each train, is within 1.
 [docs/long-gaps.md](../docs/long-gaps.md#prepared-snapshots) describes what we built. This page says why.
 
 Unless it says otherwise, each figure here is from one run at a tenth of the size: 10 million assets, and a tenth of the writes in each minute. Bytes are exact. CPU time was taken on a shared
-machine, where the same work varied by a third, and "cores" is ten times what that size took. [BENCHMARKS.md](../BENCHMARKS.md) has the full size.
+machine, where the same work varied by a third, and "cores" is ten times what that size took. [The benchmarks' history](benchmark-history.md) has the full size.
 
 ## Four designs
 

@@ -34,4 +34,4 @@ snapshot would have needed one at the barrier anyway. It also made broken leases
 on a quiet machine, against a target of 5. A profile showed over half of the loop's time in hash lookups: the lineage was asked
 about each of 2,400 clocks four times over, mostly to find the one or two heads that differ. Maps are sorted, so one linear
 pass now finds those first (`notPlainlyIn`). On a busy shared machine, one run each, p50 went from 4.2 to 2.5 ms and p99 from
-13.1 to 5.9. BENCHMARKS.md has the quiet figures.
+13.1 to 5.9. [The benchmarks' history](benchmark-history.md) has the quiet figures.

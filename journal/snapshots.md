@@ -10,7 +10,7 @@ A full snapshot had never been timed to its end.
 | the depot's slowest batch | 13 s | 1.3 s |
 | to an empty disk | not finished | 104 s, 4,948 MB |
 
-That is one run on a quiet 32-core machine, and more was gained after it: [BENCHMARKS.md](../BENCHMARKS.md) has the last figures.
+That is one run on a quiet 32-core machine, and more was gained after it: [the benchmarks' history](benchmark-history.md) has the last figures.
 Unless it says otherwise, all else here is at a tenth of the size, on 4 to 6 cores of a busy machine, where the same run's CPU time varied from 40 to 67 s.
 Bytes are exact, and all from one store.
 
