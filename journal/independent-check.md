@@ -277,3 +277,8 @@ whereas a train goes on avoiding a fetcher until writes come; it now writes whil
 | 4c00bbb | 278138551 | the five of `.ci/run`, in 52 s on 12 cores | held |
 | 4c00bbb | 19761316 | the same five, in turn on two cores, in 163 s | held |
 | 4c00bbb | 585172630 | the new 15, seven at a time on 12 cores, in 194 s | **16 again.** The other 14 held. |
+
+## Repeated after the last mends
+
+All 94 scenarios ran at `1c39c0f`, with seed 466894936, in 599 s. The two faults above are mended, and their scenarios held. **One scenario failed:** in `compacted_or_exact` a slow train was not switched to compacted, and took its delta in 87 s.
+That is open, and [the limits](../docs/limits.md#catch-up-and-a-depots-link) give its cause. No scenario showed a wrong answer or a lost write. The attack has not been repeated since its last three findings were dealt with.

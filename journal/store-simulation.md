@@ -97,3 +97,18 @@ The rule is that no staged file holds a part of a row, since the part could have
 | Throw the transfer away if a whole snapshot follows a cut one | A train that is often cut off inside a long row might never finish. |
 | Withdraw the files beyond the key reached | The message that names that key can be lost, and a file's last key is unknown once it is cached. |
 | **Put the pages by on disk until their rows are whole** | Chosen. It costs one more write of the packed pages, and only for a shard too large for one merge or a row longer than a page. |
+
+## Twenty thousand seeds
+
+We ran `simulate --store` on the 20,000 seeds from 820500000000, at `c01ce2f`, in sixteen slices. The only later change to shipped code is in how long values are sorted.
+
+| outcome | seeds |
+|---|---|
+| clean | 19,994 |
+| a wrong read, a lost write, or a deleted record that came back | 0 |
+| not current within a minute under load, and converged once writes stopped | **6** |
+
+The six are 820500001678, 820500003737, 820500009118, 820500012873, 820500017697 and 820500019311. We have not read them, and have not loosened the check.
+
+An earlier run of about 2,600 seeds had three such failures, which we did read. One was a clone that moved its twin's lease, and leases are now held by processes. In the other two, a train had writes that it could pass on only as a snapshot.
+Its depot's install then forced one on the next depot, and that on its trains, each taking 10 to 20 s of a very slow link. That chain is not mended, and two of those three seeds still fail.
