@@ -110,5 +110,7 @@ We ran `simulate --store` on the 20,000 seeds from 820500000000, at `c01ce2f`, i
 
 The six are 820500001678, 820500003737, 820500009118, 820500012873, 820500017697 and 820500019311. We have not read them, and have not loosened the check.
 
+With each of the four mends taken out of the same code, that range found fault 1 at its 130th seed, fault 2 at its 52nd, fault 3 at its 138th and fault 11 at its 37th.
+
 An earlier run of about 2,600 seeds had three such failures, which we did read. One was a clone that moved its twin's lease, and leases are now held by processes. In the other two, a train had writes that it could pass on only as a snapshot.
 Its depot's install then forced one on the next depot, and that on its trains, each taking 10 to 20 s of a very slow link. That chain is not mended, and two of those three seeds still fail.
