@@ -53,9 +53,12 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(
             names = "--view-cost",
-            paramLabel = "REPLICAS",
-            description = "Instead of random faults, count what the view of a fleet of this size adds to its links.")
-    int viewedReplicas;
+            paramLabel = "TRAINS",
+            description = "Instead of random faults, count what the view of this many trains adds to 60 depots' links.")
+    int viewedTrains;
+
+    @Option(names = "--writes-per-second", description = "Of that whole fleet.")
+    int writesPerSecond;
 
     private final ObjectMapper json = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -69,12 +72,12 @@ public final class SimulateCommand implements Callable<Integer> {
             System.out.println(json.writeValueAsString(report));
             return 0;
         }
-        if (viewedReplicas > 0) {
+        if (viewedTrains > 0) {
             System.err.println("seed " + firstSeed);
             new FleetViewCost(
                             firstSeed,
                             phase -> System.out.println(json.valueToTree(phase).toString()))
-                    .run(viewedReplicas);
+                    .run(viewedTrains, writesPerSecond);
             return 0;
         }
         if (count == 1) {
