@@ -1,6 +1,7 @@
 package tideline.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -60,7 +61,10 @@ class RegexTest {
     @Test
     void aPatternThatWouldBacktrackForAgesIsMatchedInOnePassThatCanBeGivenUp() {
         String text = "a".repeat(100_000) + "!";
-        assertFalse(regex("(a+)+$").isFoundIn(text, () -> {}));
+        int[] reads = {0};
+        assertFalse(regex("(a+)+$").isFoundIn(text, () -> reads[0]++));
+        // Every 256th character is watched. One pass reads each three times: as itself, and on each side of a position.
+        assertEquals(3 * Math.ceilDiv(text.length(), 256), reads[0], 3);
 
         int[] checks = {0};
         assertThrows(

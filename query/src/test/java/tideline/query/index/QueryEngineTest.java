@@ -21,6 +21,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.RocksStore;
@@ -78,7 +81,7 @@ class QueryEngineTest {
     private final Lineage lineage = new Lineage();
     private final AtomicLong freeBytes = new AtomicLong(PLENTY);
     private final DiskBudget disk = new DiskBudget(PLENTY, freeBytes::get);
-    private final Host host = new Host();
+    private BiConsumer<List<Write>, List<Block>> apply;
     private Log log;
     private RocksStore store;
     private QueryEngine engine;
@@ -87,199 +90,224 @@ class QueryEngineTest {
     @TempDir
     Path dir;
 
-    @BeforeEach
-    void open() {
-        log = Log.open(new MemoryDisk(), lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
-        lineage.add(new Clock(1, "depot", List.of()));
-        store = new RocksStore(dir.resolve("store"), lineage, new MemtableBudget(48 << 20, 256 << 20, 4 << 20), host);
-        engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
-        write(IntStream.range(0, RECORDS).mapToObj(id -> put("" + id, id % 10)).toList());
-    }
-
     @AfterEach
     void close() {
         engine.close();
         store.close();
     }
 
-    @Test
-    void itIsNotBuiltOnADiskThatIsNearlyFull() {
-        freeBytes.set(100 << 20);
-        define();
-        assertEquals(BY_SCAN, ask());
-        assertEquals(0, indexBytes());
-    }
-
-    @Test
-    void itGivesWayToAWriteAndIsBuiltAgainOnceThereIsRoom() throws Exception {
-        define();
-        assertEquals(BY_INDEX, ask());
-        assertTrue(indexBytes() > 0);
-
-        freeBytes.set(0);
-        assertFalse(disk.makingRoom(() -> indexBytes() > 0, isFull -> isFull));
-        assertEquals(Phase.PAUSED, engine.refreshIndexes().getFirst().phase());
-        assertEquals(BY_SCAN, ask());
-
-        freeBytes.set(PLENTY);
-        while (engine.refreshIndexes().getFirst().phase() == Phase.PAUSED) {
-            Thread.sleep(20);
+    @Nested
+    class WithPeersWritesAndRealThreads extends EitherWay {
+        @BeforeEach
+        void start() {
+            open(RocksStore.open(dir.resolve("store"), lineage), (_, blocks) -> store.apply(blocks));
         }
-        assertEquals(BY_INDEX, ask());
     }
 
-    @Test
-    void itGoesOnFromItsCheckpointAndTheLogWithoutABuild() {
-        define();
-        ask();
-        engine.close();
-        write(List.of(put("new", 7), put("7", 8), put("8", 7)));
+    @Nested
+    class WithClientsWritesAndInlineWork extends EitherWay {
+        private final Host host = new Host();
 
-        // With no room, a build could not finish.
-        freeBytes.set(0);
-        engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
-        assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+        @BeforeEach
+        void start() {
+            var budget = new MemtableBudget(48 << 20, 256 << 20, 4 << 20);
+            open(
+                    new RocksStore(dir.resolve("store"), lineage, budget, host),
+                    (writes, blocks) -> store.applyLocal(
+                            writes, blocks.stream().map(Block::ranges).toList()));
+        }
+
+        @Test
+        void anIndexThatFallsTooFarBehindPausesSoThatNoQueryWaitsForIt() {
+            reopenWith(4 << 20);
+            define();
+            ask();
+            host.stopTime();
+            assertEquals(BY_SCAN, askOvertakenBy(() -> writeMegabytes(4, "line")));
+            assertEquals(List.of(Phase.PAUSED), phases());
+        }
+
+        @Test
+        void writesToOtherFieldsDoNotPileUpDuringABuild() {
+            reopenWith(4 << 20);
+            List<Long> waitingRows = new CopyOnWriteArrayList<>();
+            host.aroundIndexing = work -> {
+                writeMegabytes(1, "note");
+                work.run();
+                engine.refreshIndexes().forEach(status -> waitingRows.add(status.waitingChanges()));
+            };
+            define();
+            ask();
+            assertEquals(Set.of(0L), Set.copyOf(waitingRows));
+        }
+
+        @Test
+        void aReplayHoldsOneBatchOfWritesThatPackWell() {
+            var saved = new CausalContext(lineage, store.applied());
+            writeMegabytes(4, "line");
+            List<Long> held = new ArrayList<>();
+            Consumer<List<SortedRun>> note = runs ->
+                    held.add(runs.stream().mapToLong(SortedRun::sizeBytes).sum());
+            UnaryOperator<List<SortedRun>> sift = runs -> {
+                note.accept(runs);
+                return runs;
+            };
+            assertTrue(new LogReplay(log, saved, log.extent().end()).run(sift, 500_000, note));
+            assertTrue(Collections.max(held) < 1_000_000, held::toString);
+        }
     }
 
-    @Test
-    void aDefinitionIsFoundBehindAnyNumberOfDroppedOnes() {
-        write(IntStream.range(0, 10_000)
-                .mapToObj(i ->
-                        new Edit(Op.DELETE, Merge.LATEST, IndexDefinition.keyOf("a", "i" + i), List.of(), List.of()))
-                .toList());
-        define();
-        assertEquals(BY_INDEX, ask());
-    }
+    abstract class EitherWay {
+        @Test
+        void itIsNotBuiltOnADiskThatIsNearlyFull() {
+            freeBytes.set(100 << 20);
+            define();
+            assertEquals(BY_SCAN, ask());
+            assertEquals(0, indexBytes());
+        }
 
-    @Test
-    void anIndexThatIsDroppedAsAQueryBeginsDoesNotAnswerIt() {
-        define();
-        ask();
-        var answer = askOvertakenBy(() -> {
-            write(List.of(
-                    new Edit(Op.DELETE, Merge.LATEST, IndexDefinition.keyOf("c", "by-line"), List.of(), List.of())));
-            engine.refreshIndexes();
-            write(List.of(put("new", 7)));
-        });
-        assertEquals(BY_SCAN.found() + 1, answer.found());
-    }
+        @Test
+        void itGivesWayToAWriteAndIsBuiltAgainOnceThereIsRoom() throws Exception {
+            define();
+            assertEquals(BY_INDEX, ask());
+            assertTrue(indexBytes() > 0);
 
-    @Test
-    void aNewIndexHasTheWriteThatWasUnderWayWhenItBegan() throws Exception {
-        var isUnderWay = new Semaphore(0);
-        var mayEnd = new Semaphore(0);
-        store.listen(StoreListener.NONE);
-        write(List.of(definition("by-line")));
-        store.listen(new StoreListener() {
-            @Override
-            public void beforeWrites(Step step, List<SortedRun> runs) {
-                isUnderWay.release();
-                mayEnd.acquireUninterruptibly();
+            freeBytes.set(0);
+            assertFalse(disk.makingRoom(() -> indexBytes() > 0, isFull -> isFull));
+            assertEquals(Phase.PAUSED, engine.refreshIndexes().getFirst().phase());
+            assertEquals(BY_SCAN, ask());
+
+            freeBytes.set(PLENTY);
+            while (engine.refreshIndexes().getFirst().phase() == Phase.PAUSED) {
+                Thread.sleep(20);
             }
-        });
-        Thread writer = Thread.ofPlatform().start(() -> write(List.of(put("new", 7))));
-        isUnderWay.acquire();
-        Thread definer = Thread.ofPlatform().start(engine::refreshIndexes);
-        while (definer.getState() != Thread.State.BLOCKED) {
-            Thread.sleep(1);
+            assertEquals(BY_INDEX, ask());
         }
-        ask();
-        mayEnd.release();
-        writer.join();
-        definer.join();
-        assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
-    }
 
-    @Test
-    void sixteenIndexesAreBuiltOnASmallHeap() throws Exception {
-        reopenWith(4 << 20);
-        write(IntStream.range(0, 16).mapToObj(i -> definition("i" + i)).toList());
-        while (phases().contains(Phase.BUILDING)) {
-            Thread.sleep(20);
-        }
-        assertEquals(Collections.nCopies(16, Phase.READY), phases());
-    }
+        @Test
+        void itGoesOnFromItsCheckpointAndTheLogWithoutABuild() {
+            define();
+            ask();
+            engine.close();
+            write(List.of(put("new", 7), put("7", 8), put("8", 7)));
 
-    @Test
-    void anIndexThatFallsTooFarBehindPausesSoThatNoQueryWaitsForIt() {
-        reopenWith(4 << 20);
-        define();
-        ask();
-        host.stopTime();
-        assertEquals(BY_SCAN, askOvertakenBy(() -> writeMegabytes(4, "line")));
-        assertEquals(List.of(Phase.PAUSED), phases());
-    }
-
-    @Test
-    void writesToOtherFieldsDoNotPileUpDuringABuild() {
-        reopenWith(4 << 20);
-        List<Long> waitingRows = new CopyOnWriteArrayList<>();
-        host.aroundIndexing = work -> {
-            writeMegabytes(1, "note");
-            work.run();
-            engine.refreshIndexes().forEach(status -> waitingRows.add(status.waitingChanges()));
-        };
-        define();
-        ask();
-        assertEquals(Set.of(0L), Set.copyOf(waitingRows));
-    }
-
-    @Test
-    void aReplayHoldsOneBatchOfWritesThatPackWell() {
-        var saved = new CausalContext(lineage, store.applied());
-        writeMegabytes(4, "line");
-        List<Long> held = new ArrayList<>();
-        Consumer<List<SortedRun>> note =
-                runs -> held.add(runs.stream().mapToLong(SortedRun::sizeBytes).sum());
-        UnaryOperator<List<SortedRun>> sift = runs -> {
-            note.accept(runs);
-            return runs;
-        };
-        assertTrue(new LogReplay(log, saved, log.extent().end()).run(sift, 500_000, note));
-        assertTrue(Collections.max(held) < 1_000_000, held::toString);
-    }
-
-    @Test
-    void aLargeArrayIsNotParsed() {
-        byte[] array = ("[" + "1,".repeat(500_000) + "1]").getBytes(UTF_8);
-        var values = new IndexedValues(List.of(new FieldPath(List.of("line"))));
-        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long before = threads.getCurrentThreadAllocatedBytes();
-        values.keep(0, array, 0, array.length);
-        assertTrue(threads.getCurrentThreadAllocatedBytes() - before < array.length);
-
-        define();
-        Field large = Field.of("line", new String(array, UTF_8).replace("1]", "7]"));
-        write(List.of(new Edit(Op.PUT, Merge.KEEP, new Key("c", "large"), List.of(large), List.of())));
-        assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
-    }
-
-    @Test
-    void itFollowsASnapshotThatGoesOnFromCachedFiles() {
-        define();
-        ask();
-        lineage.add(new Clock(2, "source", List.of()));
-        try (RocksStore source = RocksStore.open(dir.resolve("source"), lineage)) {
-            source.apply(Blocks.encode(source.prepare(List.of(put("new", 7)), "source", new Tag(2, 1), 1), lineage));
-            List<byte[]> chunks = new ArrayList<>();
-            try (SnapshotReader reader = source.readSnapshot(ClockMap.EMPTY, new byte[0])) {
-                Stream.generate(reader::nextChunk)
-                        .takeWhile(Objects::nonNull)
-                        .forEach(chunk -> chunks.add(chunk.bytes()));
-            }
             // With no room, a build could not finish.
             freeBytes.set(0);
-            for (boolean isInterrupted : List.of(true, false)) {
-                try (SnapshotInstaller installer = store.stageSnapshot()) {
-                    installer.begin(source.applied());
-                    chunks.forEach(installer::add);
-                    if (!isInterrupted) {
-                        installer.install(source.applied());
+            engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+        }
+
+        @Test
+        void aDefinitionIsFoundBehindAnyNumberOfDroppedOnes() {
+            write(IntStream.range(0, 10_000)
+                    .mapToObj(i -> new Edit(
+                            Op.DELETE, Merge.LATEST, IndexDefinition.keyOf("a", "i" + i), List.of(), List.of()))
+                    .toList());
+            define();
+            assertEquals(BY_INDEX, ask());
+        }
+
+        @Test
+        void anIndexThatIsDroppedAsAQueryBeginsDoesNotAnswerIt() {
+            define();
+            ask();
+            var answer = askOvertakenBy(() -> {
+                write(List.of(new Edit(
+                        Op.DELETE, Merge.LATEST, IndexDefinition.keyOf("c", "by-line"), List.of(), List.of())));
+                engine.refreshIndexes();
+                write(List.of(put("new", 7)));
+            });
+            assertEquals(BY_SCAN.found() + 1, answer.found());
+        }
+
+        @Test
+        void aNewIndexHasTheWriteThatWasUnderWayWhenItBegan() throws Exception {
+            var isUnderWay = new Semaphore(0);
+            var mayEnd = new Semaphore(0);
+            store.listen(StoreListener.NONE);
+            write(List.of(definition("by-line")));
+            store.listen(new StoreListener() {
+                @Override
+                public void beforeWrites(Step step, List<SortedRun> runs) {
+                    isUnderWay.release();
+                    mayEnd.acquireUninterruptibly();
+                }
+            });
+            Thread writer = Thread.ofPlatform().start(() -> write(List.of(put("new", 7))));
+            isUnderWay.acquire();
+            Thread definer = Thread.ofPlatform().start(engine::refreshIndexes);
+            while (definer.getState() != Thread.State.BLOCKED) {
+                Thread.sleep(1);
+            }
+            ask();
+            mayEnd.release();
+            writer.join();
+            definer.join();
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+        }
+
+        @Test
+        void sixteenIndexesAreBuiltOnASmallHeap() throws Exception {
+            reopenWith(4 << 20);
+            write(IntStream.range(0, 16).mapToObj(i -> definition("i" + i)).toList());
+            while (phases().contains(Phase.BUILDING)) {
+                Thread.sleep(20);
+            }
+            assertEquals(Collections.nCopies(16, Phase.READY), phases());
+        }
+
+        @Test
+        void aLargeArrayIsNotParsed() {
+            byte[] array = ("[" + "1,".repeat(500_000) + "1]").getBytes(UTF_8);
+            var values = new IndexedValues(List.of(new FieldPath(List.of("line"))));
+            var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+            long before = threads.getCurrentThreadAllocatedBytes();
+            values.keep(0, array, 0, array.length);
+            assertTrue(threads.getCurrentThreadAllocatedBytes() - before < array.length);
+
+            define();
+            Field large = Field.of("line", new String(array, UTF_8).replace("1]", "7]"));
+            write(List.of(new Edit(Op.PUT, Merge.KEEP, new Key("c", "large"), List.of(large), List.of())));
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+        }
+
+        @Test
+        void itFollowsASnapshotThatGoesOnFromCachedFiles() {
+            define();
+            ask();
+            lineage.add(new Clock(2, "source", List.of()));
+            try (RocksStore source = RocksStore.open(dir.resolve("source"), lineage)) {
+                source.apply(
+                        Blocks.encode(source.prepare(List.of(put("new", 7)), "source", new Tag(2, 1), 1), lineage));
+                List<byte[]> chunks = new ArrayList<>();
+                try (SnapshotReader reader = source.readSnapshot(ClockMap.EMPTY, new byte[0])) {
+                    Stream.generate(reader::nextChunk)
+                            .takeWhile(Objects::nonNull)
+                            .forEach(chunk -> chunks.add(chunk.bytes()));
+                }
+                // With no room, a build could not finish.
+                freeBytes.set(0);
+                for (boolean isInterrupted : List.of(true, false)) {
+                    try (SnapshotInstaller installer = store.stageSnapshot()) {
+                        installer.begin(source.applied());
+                        chunks.forEach(installer::add);
+                        if (!isInterrupted) {
+                            installer.install(source.applied());
+                        }
                     }
                 }
             }
+            assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
         }
-        assertEquals(new Result<>(BY_INDEX.found() + 1, "by-line"), ask());
+    }
+
+    private void open(RocksStore opened, BiConsumer<List<Write>, List<Block>> applying) {
+        store = opened;
+        apply = applying;
+        log = Log.open(new MemoryDisk(), lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
+        lineage.add(new Clock(1, "depot", List.of()));
+        engine = new QueryEngine(dir.resolve("indexes"), store, log, lineage, disk);
+        write(IntStream.range(0, RECORDS).mapToObj(id -> put("" + id, id % 10)).toList());
     }
 
     private void reopenWith(long heapBytes) {
@@ -330,7 +358,7 @@ class QueryEngineTest {
         List<Block> blocks = Blocks.encode(writes, lineage);
         ticks += edits.size();
         log.append(blocks, 1);
-        store.applyLocal(writes, blocks.stream().map(Block::ranges).toList());
+        apply.accept(writes, blocks);
     }
 
     private long indexBytes() {

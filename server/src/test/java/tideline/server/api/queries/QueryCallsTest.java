@@ -46,6 +46,16 @@ class QueryCallsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'selector':{'line':12}                                        | abd
             'selector':{'severity':{'$gte':4}}                            | acd
+            'selector':{'severity':{'$gt':4,'$lt':6},'line':{'$ne':3}}    | d
+            'selector':{'site.km':{'$lte':1.5}}                           | a
+            'selector':{'site':{'side':'up','km':1.5}}                    | a
+            'selector':{'site':null}                                      | bcd
+            'selector':{'site':{'$exists':false}}                         | bd
+            'selector':{'site.side':{'$nin':['up']}}                      | bcd
+            'selector':{'tags':'weld'}                                    | a
+            'selector':{'tags.0':{'$in':['weld','rail']}}                 | a
+            'selector':{'parts.n':{'$gt':5}}                              | b
+            'selector':{'$or':[{'line':3},{'$and':[{'severity':'4'}]}]}   | bc
             'sort':[{'severity':'desc'}]                                  | bcda
             'sort':[{'site':'asc'},{'severity':'desc'}]                   | bdca
             'selector':{'_id':{'$gte':'b','$lt':'d'}}                     | bc
@@ -64,6 +74,15 @@ class QueryCallsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'selector':{'$or':[{},{'a':{'$gtee':1}}]}  | At selector.$or[1].a.$gtee:
+            'selector':{'a':{'$in':3}}                 | At selector.a.$in:
+            'selector':{'a':{'$gt':1,'b':2}}           | At selector.a.b:
+            'selector':{'$not':{}}                     | At selector.$not:
+            'selector':{'$and':[]}                     | At selector.$and:
+            'selector':{'a':1,'a':2}                   | At selector.a:
+            'sort':[{'a':'up'}]                        | At sort[0].a:
+            'limit':0                                  | At limit:
+            'bookmark':'AQ'                            | At bookmark:
+            'skip':3                                   | At skip:
             'selector':{                               | At the query, column
             """)
     void aBadQueryIsToldWhere(String query, String place) throws Exception {
