@@ -49,7 +49,7 @@
 | `If-Match` was ignored, so two clients of one replica could overwrite each other unawares | an outside check | [conditional writes](conditional-writes.md) |
 | A record that patches had grown past 1 MiB could be exported but not imported | an outside check | The import cuts it into a put and patches. Nulls go in the put, since a patch would remove them. |
 | A restored depot that was served without peers was dialled by the others, which replayed the mistake that it was to undo | an outside check | `--isolated`. It keeps its peers and fails to reach them, because a depot with none would call its old data `current`. |
-| `WritePreparer` was compared only with `Host`, so DNS rebinding let any web page into a replica without tokens | an outside check | `Host` must be a name that no stranger controls. Checking only requests with an `WritePreparer` would not do: a page's reads of its own site carry none. |
+| `Origin` was compared only with `Host`, so DNS rebinding let any web page into a replica without tokens | an outside check | `Host` must be a name that no stranger controls. Checking only requests with an `Origin` would not do: a page's reads of its own site carry none. |
 | A clone that was current released the lease of its twin, which has the same name, at every tick. The twin's snapshot was cut off again and again, for as long as writes went on. | the store's simulation: seed 30 at 3c1fb53 | A stream releases a lease once, as it catches up. |
 | Only a client's write made derived data give way, so an index could keep a full disk from ever catching up | an attack on the new index | A replica whose peers' writes wait for room asks for it every second. |
 | A conditional write of many records queued behind long reads while it held memory for bodies, and plain PUTs waited 43 s | the same attack | Such writes have a limit and a queue of their own. No test holds this, since it would have to be timed. |
@@ -59,3 +59,6 @@
 | An IO error on the file that keeps the view of the fleet stopped a depot, though it is derived data | the last attack | It is optional work, like scrubbing. |
 | With a low `--uplink`, waits of 14 s were quoted as 2 s or as nine hours, so trains did not move to an idle depot | the last independent check | The quote goes by the stated rate. |
 | Four sorts by values of 1 MB that differ only at their ends took up to 170 s, where they had taken 77 before long reads had a budget | the last independent check | Each such key is coded once against one other, and is no longer read again for each comparison. |
+| A stolen train that called itself a depot could list 148,500 names. Memory was bounded, but each status then held the protocol's thread for 0.7 to 1.1 s, on a shared core. | an attacker's suspicion, then `StolenTrainTest` | The view lists at most 10,000 names, and merges them by hash before it sorts them. The same status takes 60 to 87 ms. |
+| A peer that dialled 200 times in ten seconds, each time as a new process, held 200 leases, all of which are saved in one file on the commit lane | the same | A name has at most four, and the one renewed longest ago gives way. |
+| The 12 hours after which an abandoned transfer is dropped began again at each start, so a train that rebooted daily kept it, and reclaimed nothing | reading our own list of limits | The running time is saved every five minutes. Going by the file's date would be simpler, but a wrong clock would then throw away a good transfer. |

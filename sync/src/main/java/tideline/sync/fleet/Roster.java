@@ -5,7 +5,9 @@ import static java.util.function.BinaryOperator.maxBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,6 +17,7 @@ import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.retention.RetentionEstimate;
+import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
 
 /** Picks, from all the reports, the one sighting of each replica that says the most. */
@@ -42,7 +45,7 @@ final class Roster {
 
     private final Environment env;
     private final ReportTable table;
-    private final SortedMap<String, Entry> byName = new TreeMap<>();
+    private SortedMap<String, Entry> byName = new TreeMap<>();
     private long changesSeen = -1;
 
     Roster(Environment env, ReportTable table) {
@@ -74,15 +77,24 @@ final class Roster {
     private SortedMap<String, Entry> entries() {
         if (changesSeen != table.changes()) {
             changesSeen = table.changes();
-            byName.clear();
-            for (DepotReport report : table.all()) {
-                boolean isLive = table.isLive(report);
-                report.sightings()
-                        .forEach(each -> byName.merge(each.name(), new Entry(each, report, isLive), maxBy(WORTH)));
-            }
+            byName = new TreeMap<>(choose());
             byName.values().removeIf(entry -> entry.sighting().presence() == Sighting.Presence.RETIRED);
         }
         return byName;
+    }
+
+    /** Made-up names must not make every status enormous. The reports that have been held longest fill the list first. */
+    private Map<String, Entry> choose() {
+        Map<String, Entry> chosen = new HashMap<>();
+        for (DepotReport report : table.all()) {
+            boolean isLive = table.isLive(report);
+            report.sightings().forEach(each -> {
+                if (chosen.size() < ReportChanges.MOST_SIGHTINGS || chosen.containsKey(each.name())) {
+                    chosen.merge(each.name(), new Entry(each, report, isLive), maxBy(WORTH));
+                }
+            });
+        }
+        return chosen;
     }
 
     private FleetView.Member describe(Entry entry, RetentionEstimate estimate) {

@@ -1,7 +1,11 @@
 package tideline.sync.retention;
 
+import static java.util.Comparator.comparingLong;
+
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -13,18 +17,28 @@ import tideline.sync.metadata.ReplicaMetadata;
 public final class LogLeases {
     private static final long TERM_MILLIS = 60_000;
 
+    /** Clones share a name, but a peer that dials in a loop as ever new processes must not have a lease for each. */
+    private static final int MOST_FOR_A_NAME = 4;
+
     private record Pin(long position, long expiresMillis) {}
 
     private final Environment env;
-    private final Map<String, Pin> pins = new TreeMap<>();
+    private final SortedMap<String, Pin> pins = new TreeMap<>();
 
     public LogLeases(Environment env, List<ReplicaMetadata.Lease> saved) {
         this.env = env;
         saved.forEach(lease -> hold(lease.holder(), lease.position()));
     }
 
-    /** Takes, moves or renews a lease on the log from {@code position} onward. */
+    /**
+     * Takes, moves or renews a lease on the log from {@code position} onward.
+     *
+     * @param holder a peer's process, as {@code name/instance}
+     */
     public void hold(String holder, long position) {
+        if (!pins.containsKey(holder)) {
+            makeRoomFor(holder);
+        }
         pins.put(holder, new Pin(position, env.nowMillis() + TERM_MILLIS));
     }
 
@@ -43,5 +57,16 @@ public final class LogLeases {
                 .map(entry -> new ReplicaMetadata.Lease(
                         entry.getKey(), entry.getValue().position()))
                 .toList();
+    }
+
+    /** The one that goes is the one that was renewed longest ago. */
+    private void makeRoomFor(String holder) {
+        String name = holder.substring(0, holder.indexOf('/') + 1);
+        Map<String, Pin> namesakes = pins.subMap(name, name + Character.MAX_VALUE);
+        if (namesakes.size() >= MOST_FOR_A_NAME) {
+            pins.remove(
+                    Collections.min(namesakes.entrySet(), Map.Entry.comparingByValue(comparingLong(Pin::expiresMillis)))
+                            .getKey());
+        }
     }
 }

@@ -123,6 +123,7 @@ public final class SnapshotInstallation {
 
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
     public void tick(boolean isFetching) {
+        staged.saveIdleTime();
         if (isUnderWay() || staged.isEmpty()) {
             return;
         }

@@ -1,9 +1,13 @@
 package tideline.simulator.scripted.catchup;
 
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
@@ -128,6 +132,38 @@ class InterruptedSnapshotTest extends Script {
 
         assertEquals(1, fleet.milestones().of(Milestone.WRITE_REFUSED));
         finish();
+    }
+
+    @RepeatedTest(1)
+    void whatNobodyGoesOnWithIsDroppedAfterTwelveHoursOfRunningHoweverOftenTheTrainRestarts() {
+        returnTooLate(1);
+        runUntilReceived(train, RECORDS / 2, Message.Chunk.class::isInstance);
+        fleet.network().isolate(train);
+        List.of(depots.getFirst(), fleet.at("witness")).forEach(Machine::kill);
+        restartAfter(ofHours(2));
+
+        // What goes on with it starts the count again.
+        fleet.endFaults();
+        runUntilReceived(train, 10, Message.Chunk.class::isInstance);
+        fleet.network().isolate(train);
+        List.of(depots.getFirst(), fleet.at("witness")).forEach(Machine::kill);
+        restartAfter(ofHours(6));
+        restartAfter(ofHours(5));
+        assertTrue(train.replica().holdsTransfers());
+
+        fleet.runFor(ofMinutes(75));
+        assertFalse(train.replica().holdsTransfers());
+        assertTrue(train.disk().list().stream().noneMatch(file -> file.startsWith("incoming")));
+        finish();
+    }
+
+    /** It wakes with a clock that has jumped a year, which must not count. */
+    private void restartAfter(Duration running) {
+        fleet.runFor(running);
+        train.kill();
+        train.jumpWallClock(Duration.ofDays(365).toMillis());
+        train.start();
+        fleet.runFor(ofSeconds(5));
     }
 
     private void killTenTimes(Machine victim) {

@@ -21,11 +21,11 @@ public final class StagedTransfer {
     private final Environment env;
     private final SpoolPipeline pipeline;
     private final DiskShortfall shortfall;
+    private final IdleTime idleTime;
     private TransferPosition position;
     private boolean rewinding;
     private @Nullable DiscardReason failure;
     private long startedMillis;
-    private long activeMillis;
 
     /** Takes up whatever an earlier process had staged. */
     public StagedTransfer(Environment env) {
@@ -34,7 +34,7 @@ public final class StagedTransfer {
         shortfall = new DiskShortfall(env);
         position = new TransferPosition(env.lineage());
         startedMillis = env.nowMillis();
-        activeMillis = startedMillis;
+        idleTime = new IdleTime(env);
         if (env.storage().disk().list().contains(TransferSpool.FILE)) {
             keepFirst(Long.MAX_VALUE);
         } else {
@@ -45,8 +45,8 @@ public final class StagedTransfer {
 
     /** @param onWritten runs once the entry no longer takes memory, unless the transfer is thrown away first */
     public void add(SpoolEntry entry, Runnable onWritten) {
-        activeMillis = env.nowMillis();
-        startedMillis = isEmpty() ? activeMillis : startedMillis;
+        idleTime.reset();
+        startedMillis = isEmpty() ? env.nowMillis() : startedMillis;
         failure = null;
         position.advance(entry);
         pipeline.add(entry, onWritten);
@@ -127,8 +127,14 @@ public final class StagedTransfer {
         return !isEmpty() && env.causalContext(env.newest()).covers(position.ceiling());
     }
 
+    public void saveIdleTime() {
+        if (!rewinding) {
+            idleTime.saveIfDue(!isEmpty());
+        }
+    }
+
     public boolean isStale() {
-        return !isEmpty() && env.nowMillis() - activeMillis > KEEP_MILLIS;
+        return !isEmpty() && idleTime.millis() > KEEP_MILLIS;
     }
 
     /** Whether one did not fit on the disk of late, and another would not either. */
@@ -138,7 +144,7 @@ public final class StagedTransfer {
 
     /** Whether it should have the room that derived data takes: one did not fit, and the next is due or is arriving. */
     public boolean wantsRoom() {
-        return shortfall.persists() || (shortfall.isUnresolved() && env.nowMillis() - activeMillis < IDLE_MILLIS);
+        return shortfall.persists() || (shortfall.isUnresolved() && idleTime.millis() < IDLE_MILLIS);
     }
 
     /** The writes that installing it will add. */
