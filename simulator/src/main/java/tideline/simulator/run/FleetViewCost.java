@@ -128,10 +128,10 @@ public final class FleetViewCost {
         if (message instanceof Message.MapAnnouncement || message instanceof Message.Request) {
             return;
         }
-        long depots = (isDepot(from) ? 1 : 0) + (isDepot(to) ? 1 : 0);
+        int depots = (isDepot(from) ? 1 : 0) + (isDepot(to) ? 1 : 0);
         long bytes = depots
                 * Stream.of(new Codec().encode(message))
-                        .mapToInt(part -> part.length)
+                        .mapToLong(part -> part.length)
                         .sum();
         bytesByKind.merge(message.getClass().getSimpleName(), bytes, Long::sum);
         if (message instanceof Message.FleetNews || message instanceof Message.RunsRelease) {
