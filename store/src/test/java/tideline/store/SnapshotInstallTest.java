@@ -140,6 +140,27 @@ class SnapshotInstallTest {
         }
     }
 
+    /** New ids often sort together, and so the files' ranges put all that is still in memory into one. */
+    @Test
+    void aSampleCountsRowsThatAreNotFlushedYetAndAllSortLast() {
+        Random random = new Random(1);
+        depot.write(
+                IntStream.range(0, 400)
+                        .mapToObj(i -> put("a" + i, "noise", noise(random)))
+                        .toList(),
+                0);
+        depot.store.flush();
+        ClockMap base = depot.store.applied();
+        depot.write(
+                IntStream.range(0, 40)
+                        .mapToObj(i -> put("b" + i, "noise", noise(random)))
+                        .toList(),
+                0);
+        long sizeBytes =
+                depot.snapshot(base).stream().mapToLong(chunk -> chunk.length).sum();
+        assertEquals(sizeBytes, depot.store.estimateSnapshot(base).sizeBytes(), 0.15 * sizeBytes);
+    }
+
     @Test
     void aCutLosesLittleOfEvenASmallSnapshot() {
         Random random = new Random();

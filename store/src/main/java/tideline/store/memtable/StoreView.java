@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
@@ -92,7 +94,15 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
 
     @Override
     public List<KeyRange> ranges(long bytes) {
-        return KeyRange.between(disk.cuts(bytes));
+        long unflushedBytes =
+                contents.runs().stream().mapToLong(SortedRun::sizeBytes).sum();
+        // New ids often sort together, and the files know nothing of them yet.
+        Stream<byte[]> amongRuns =
+                KeyRange.split(contents.runs(), 1 + (int) (unflushedBytes / bytes), new Random(step())).stream()
+                        .map(KeyRange::from);
+        return KeyRange.between(Stream.concat(disk.cuts(bytes).stream(), amongRuns)
+                .sorted(Arrays::compareUnsigned)
+                .toList());
     }
 
     @Override

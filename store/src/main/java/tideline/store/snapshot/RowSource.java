@@ -20,7 +20,7 @@ public interface RowSource extends View {
         return ranges(RANGE_BYTES);
     }
 
-    /** Ranges that cover every key, in order, and take roughly this much of the disk each. */
+    /** Ranges that cover every key, in order, and take at most about this much of the disk, and of memory, each. */
     List<KeyRange> ranges(long bytes);
 
     /** Roughly what a range takes on disk and in memory. Reads no rows. */

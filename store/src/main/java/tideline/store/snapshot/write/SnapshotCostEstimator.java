@@ -14,7 +14,7 @@ import tideline.store.snapshot.MissingEntries;
 import tideline.store.snapshot.RowSource;
 
 /**
- * Estimates what a snapshot would cost by making a sample of it: the first rows of each of many equal ranges of keys.
+ * Estimates what a snapshot would cost by making a sample of it: the first rows of each of many ranges of keys.
  * The samples share their pages, since a small page packs worse than a real one would.
  *
  * <p>The time is reckoned from the work counted, and not measured. Neither a busy machine nor code that is not yet
@@ -71,14 +71,21 @@ public final class SnapshotCostEstimator {
     private Estimate estimate() {
         long storedBytes = source.storedBytes(new KeyRange(RowKeys.first(), null));
         List<KeyRange> ranges = source.ranges(Math.max(storedBytes / SAMPLES, SAMPLE_STORED_BYTES));
-        long sampledBytes = 0;
+        double allRowBytes = 0;
+        double allWorkNanos = 0;
         for (KeyRange range : ranges) {
-            sampledBytes += source.readFrom(range.from(), rows -> sample(range, rows));
+            long rowBytesBefore = rowBytes;
+            long workNanosBefore = workNanos;
+            long sampledBytes = source.readFrom(range.from(), rows -> sample(range, rows));
+            double scale = sampledBytes == 0 ? 1 : (double) source.storedBytes(range) / sampledBytes;
+            allRowBytes += scale * (rowBytes - rowBytesBefore);
+            allWorkNanos += scale * (workNanos - workNanosBefore);
         }
         packedBytes += page.pack().length;
-        double scale = sampledBytes == 0 ? 1 : (double) storedBytes / sampledBytes;
         return new Estimate(
-                Math.round(packedBytes * scale), Math.round(rowBytes * scale), Math.round(workNanos * scale));
+                Math.round(packedBytes * allRowBytes / Math.max(1, rowBytes)),
+                Math.round(allRowBytes),
+                Math.round(allWorkNanos));
     }
 
     /** Returns how many of the store's bytes the sample stands for. */
