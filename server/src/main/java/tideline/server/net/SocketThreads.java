@@ -3,6 +3,7 @@ package tideline.server.net;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -17,6 +18,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,14 @@ public final class SocketThreads implements AutoCloseable {
     /** A busy thread comes round only a few times a second, and Netty's 16 would leave a newcomer behind a crowd for long. */
     private static final int MAX_ACCEPTED_AT_ONCE = 256;
 
+    /**
+     * TCP doubles its wait after each lost packet, so five losses in a row keep a link quiet until it counts as silent.
+     * A crowd of streams on a full link can lose that many. With this bound it takes a dozen.
+     */
+    static final int LONGEST_RETRANSMIT_MILLIS = 1_000;
+
+    static final IntegerUnixChannelOption TCP_RTO_MAX_MS = new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
+
     private final boolean epoll;
     private final EventLoopGroup threads;
     private final Consumer<Channel> tuning;
@@ -43,6 +53,7 @@ public final class SocketThreads implements AutoCloseable {
         return new SocketThreads("links", threadCount, Epoll.isAvailable(), channel -> {
             channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
             congestionControl.applyTo(channel);
+            limitBackoff(channel);
         });
     }
 
@@ -91,6 +102,14 @@ public final class SocketThreads implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+
+    private static void limitBackoff(Channel channel) {
+        try {
+            channel.config().setOption(TCP_RTO_MAX_MS, LONGEST_RETRANSMIT_MILLIS);
+        } catch (ChannelException _) {
+            // Linux before 6.15 has no such option. A link that then falls silent is dialled again.
+        }
     }
 
     private ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
