@@ -67,7 +67,7 @@ public final class ReplicaStateTracker {
         this.env = env;
         this.fleet = fleet;
         this.salvager = salvager;
-        boolean alone = env.settings().peers().isEmpty();
+        boolean alone = env.settings().peers().isEmpty() && !env.settings().hasNeighbours();
         needsRestoring = restoring && !(isSoleDepot() && salvager.isComplete());
         deadlines = new Deadlines(
                 needsRestoring || salvager.isPending(),
@@ -113,7 +113,8 @@ public final class ReplicaStateTracker {
     /** @param linked all but those with neighbours, whose word says nothing about the fleet */
     public void publish(List<? extends LinkedPeer> linked, ConfiguredPeers configured, boolean savedAsRestoring) {
         long nowMillis = env.nowMillis();
-        long offlineMillis = configured.hasPeers() ? Long.MIN_VALUE : CatchUpDeadlines.NEVER;
+        boolean alone = !configured.hasPeers() && !env.settings().hasNeighbours();
+        long offlineMillis = alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE;
         long behindMillis = CatchUpDeadlines.NEVER;
         long metMillis = Long.MIN_VALUE;
         boolean vouched = false;

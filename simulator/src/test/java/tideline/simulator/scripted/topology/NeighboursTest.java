@@ -20,6 +20,7 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.SyncTuning;
@@ -156,6 +157,21 @@ class NeighboursTest extends Yard {
         keepWriting(depot, trains.get(0), trains.get(1));
         fleet.runFor(ofSeconds(5));
         finish();
+    }
+
+    /** Unlike a replica that stands alone, it belongs to a fleet, and cannot know what that has written. */
+    @RepeatedTest(1)
+    void aTrainThatListsOnlyNeighboursIsOffline() {
+        depot = fleet.addDepot("depot-1");
+        Machine carriage = addYard(2, "depot-1").getFirst();
+        fleet.converge();
+        ReplicaSettings listed = carriage.settings();
+        carriage.restartWith(
+                new ReplicaSettings(listed.name(), listed.role(), listed.address(), List.of(), listed.fleet())
+                        .withNeighbours(listed.neighbours()));
+        fleet.runFor(ofSeconds(20));
+
+        assertEquals(ReplicaState.OFFLINE, carriage.state());
     }
 
     @RepeatedTest(SEEDS)
