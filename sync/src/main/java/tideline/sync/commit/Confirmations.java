@@ -27,7 +27,7 @@ public final class Confirmations {
         this.confirmed = confirmed.meet(env.causalContext(written));
     }
 
-    /** This replica's own writes, apart from any that peers have given back to it since it started. */
+    /** This replica's own writes, apart from any that peers have given back to it and are still taken to hold. */
     public ClockMap written() {
         return written;
     }
@@ -66,6 +66,14 @@ public final class Confirmations {
     /** The peer holds all this. */
     public void confirm(Peer peer, CausalContext held) {
         confirm(peer, written.meet(held));
+    }
+
+    /** A train's depot holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
+    public void keepOnly(CausalContext held) {
+        if (!held.covers(confirmed)) {
+            confirmed = confirmed.meet(held);
+            written = ownPartOf(env.newest());
+        }
     }
 
     /** The writes here, whoever made them, that some other depot has been known to hold since the start. */

@@ -117,6 +117,9 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
         mapSent = sent;
         mapSentMillis = env.nowMillis();
+        if (isOwnDepot()) {
+            confirmations.keepOnly(heldByPeer());
+        }
         notePeerHolds(heard.announcement());
     }
 

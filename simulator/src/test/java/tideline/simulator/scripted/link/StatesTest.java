@@ -119,6 +119,26 @@ class StatesTest extends Script {
         finish();
     }
 
+    /** An operator who read 0 might wipe the only copy. */
+    @RepeatedTest(SEEDS)
+    void writesThatADepotHasLostAreUnsentAgain() {
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        DiskImage backup = depot.backUp();
+        save(train, 100);
+        fleet.converge();
+
+        depot.restore(backup);
+        depot.start();
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        fleet.runUntil(() ->
+                depot.status().links().stream().anyMatch(link -> link.incoming().missingWrites() > 0));
+
+        assertEquals(100, train.status().unsentWrites());
+        finish();
+    }
+
     @RepeatedTest(SEEDS)
     void aPausedReplicaIsOfflineAfterTenSecondsWithoutRunningAtAll() {
         fleet.addDepot("depot-1");
