@@ -39,8 +39,9 @@ public final class SocketThreads implements AutoCloseable {
      * TCP doubles its wait after each lost packet, so five losses in a row keep a link quiet until it counts as silent.
      * A crowd of streams on a full link can lose that many. With this bound it takes a dozen.
      */
-    static final int LONGEST_RETRANSMIT_MILLIS = 1_000;
+    private static final int LONGEST_RETRANSMIT_MILLIS = 1_000;
 
+    /** Netty has no name for it, so these are Linux's numbers for the level and the option. */
     static final IntegerUnixChannelOption TCP_RTO_MAX_MS = new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
 
     private final boolean epoll;

@@ -10,8 +10,11 @@ import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tideline.server.TestServer;
@@ -41,7 +44,21 @@ class CongestionControlTest {
         assertEquals(2, algorithmsOfALink(control).size());
     }
 
+    @Test
+    void bothEndsOfALinkBoundTheirWaitToRetransmit() throws IOException {
+        assumeTrue(Files.exists(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms")), "needs Linux 6.15");
+        assertEquals(
+                List.of(1_000, 1_000),
+                atBothEndsOfALink(
+                        new CongestionControl("reno"), end -> end.config().getOption(SocketThreads.TCP_RTO_MAX_MS)));
+    }
+
     private static List<String> algorithmsOfALink(CongestionControl control) throws IOException {
+        return atBothEndsOfALink(control, CongestionControlTest::algorithmOf);
+    }
+
+    private static <T> List<T> atBothEndsOfALink(CongestionControl control, Function<Channel, T> setting)
+            throws IOException {
         try (SocketThreads sockets = SocketThreads.forLinks(control)) {
             var accepted = new CompletableFuture<Channel>();
             Channel port = sockets.bind(TestServer.ANY_PORT, accepted::complete);
@@ -49,7 +66,7 @@ class CongestionControlTest {
             Channel dialled = sockets.connect((InetSocketAddress) port.localAddress(), _ -> {})
                     .syncUninterruptibly()
                     .channel();
-            return List.of(algorithmOf(dialled), algorithmOf(accepted.join()));
+            return List.of(setting.apply(dialled), setting.apply(accepted.join()));
         }
     }
 
