@@ -114,6 +114,11 @@ public final class Log implements AutoCloseable {
         return catalog.index().find(held);
     }
 
+    /** Roughly, since it counts whole segments. The newest writes may be far larger than the log's mean. Does no IO. */
+    public double bytesPerWriteFrom(long position) {
+        return catalog.index().bytesPerWriteFrom(position);
+    }
+
     /** Drops sealed segments from the front, which moves the oldest map and the start together. Does no IO. */
     public void truncate(long wallMillis, Retention keep) {
         catalog.change(index -> index.withoutFirst(countDroppable(index, wallMillis, keep), lineage));

@@ -38,6 +38,17 @@ record SegmentIndex(List<Segment> sealed, long sealedBytes, Segment open, ClockM
         return lastWhere(segment -> segment.start() <= position);
     }
 
+    /** The mean over the segments that have the writes from a position on. */
+    double bytesPerWriteFrom(long position) {
+        long bytes = open.sizeBytes();
+        long start = open.start();
+        for (int i = sealed.size() - 1; i >= 0 && start > position; i--) {
+            bytes += sealed.get(i).sizeBytes();
+            start = sealed.get(i).start();
+        }
+        return (double) bytes / Math.max(1, open.end() - start);
+    }
+
     /** Each checkpoint covers the one before, so those that are held come first, although maps have no total order. */
     long find(CausalContext held) {
         return held.covers(open.after())

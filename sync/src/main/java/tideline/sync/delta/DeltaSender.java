@@ -149,7 +149,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         boolean backlog = end - position > env.tuning().liveWrites();
         // A few writes can be many bytes, and the link is filled by bytes.
         boolean isScheduled = backlog
-                || (end - position) * env.log().extent().bytesPerWrite()
+                || (end - position) * env.log().bytesPerWriteFrom(position)
                         > UNSCHEDULED_READS * env.tuning().readBytes();
         if (!isScheduled) {
             hasBeenLive = true;
@@ -209,7 +209,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     @Override
     public long bytesLeft() {
-        return (long) (missingWrites() * env.log().extent().bytesPerWrite());
+        return (long) (missingWrites() * env.log().bytesPerWriteFrom(confirmedThrough));
     }
 
     @Override

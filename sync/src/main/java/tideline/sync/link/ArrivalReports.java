@@ -21,6 +21,7 @@ final class ArrivalReports {
     private long reported;
     private long nextReportMillis = Long.MIN_VALUE;
     private Arrived atPeer = new Arrived(0, false);
+    private long heardMillis;
 
     ArrivalReports(Environment env, Peer peer) {
         this.env = env;
@@ -41,7 +42,14 @@ final class ArrivalReports {
     }
 
     void on(Arrived report) {
-        atPeer = report.bytes() >= atPeer.bytes() ? report : atPeer;
+        if (report.bytes() >= atPeer.bytes()) {
+            atPeer = report;
+            heardMillis = env.nowMillis();
+        }
+    }
+
+    long heardMillis() {
+        return heardMillis;
     }
 
     Arrived atPeer() {

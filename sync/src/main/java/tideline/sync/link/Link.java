@@ -279,6 +279,11 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public long arrivedMillis() {
+        return arrivals.heardMillis();
+    }
+
+    @Override
     public OptionalLong linkBytesPerSecond() {
         return connection.linkBytesPerSecond();
     }

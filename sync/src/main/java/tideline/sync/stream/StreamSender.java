@@ -69,6 +69,11 @@ public abstract class StreamSender<T> implements BacklogSender {
         return window.confirmedBytes();
     }
 
+    @Override
+    public final boolean isLimitedBySource() {
+        return isReading() && window.isEmpty();
+    }
+
     protected final boolean hasRoom() {
         return window.hasRoom() && peer.isWritable();
     }

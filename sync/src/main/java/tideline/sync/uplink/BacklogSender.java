@@ -20,6 +20,9 @@ public interface BacklogSender {
     /** Whether it is reading a message that it was let send. */
     boolean isReading();
 
+    /** Whether the peer has confirmed all that it was sent, and only this end's reading keeps it waiting. */
+    boolean isLimitedBySource();
+
     /** Sends more, if it may. */
     void pump();
 }

@@ -90,7 +90,7 @@ final class LinkMeter {
         urgentBytesPerSecond = urgent.isEmpty() ? 0 : Math.max(latest, (2 * urgentBytesPerSecond + latest) / 3);
         estimateFrom(all.stream().filter(backlog -> !backlog.isUrgent()).toList());
 
-        peakSentRate = Math.max(PEAK_KEPT * peakSentRate, (double) sentBytesPerSecond);
+        peakSentRate = Math.max(PEAK_KEPT * peakSentRate, Math.max((double) sentBytesPerSecond, backlogs.capacity()));
         peakUncrowdedRate = Math.max(PEAK_KEPT * peakUncrowdedRate, backlogs.uncrowdedRate());
         if (scheduled.size() > 1 && backlogs.isCrowded()) {
             crowdedUntilMillis = nowMillis + DOUBT_MILLIS;
@@ -158,9 +158,10 @@ final class LinkMeter {
         // them.
         long busy = steady.stream().filter(ScheduledBacklog::isLimitedByPeer).count();
         roomForBusyPeers = BUSY_ONE_IN * busy >= steady.size() ? Math.ceilDiv(3 * steady.size(), 2) : 0;
-        if (total > 0 && !steady.isEmpty()) {
+        // While the depot cannot read fast enough, the little that arrives says nothing about its link.
+        if (total > 0 && !steady.stream().allMatch(backlog -> backlog.sender.isLimitedBySource())) {
             backlogs.add(new CapacityEstimator.Sample(total, squares / total));
         }
-        steady.forEach(backlog -> backlog.weighAgainst(backlogs.uncrowdedRate()));
+        measured.forEach(backlog -> backlog.weighAgainst(backlogs.uncrowdedRate()));
     }
 }

@@ -18,16 +18,24 @@ final class ScheduledBacklog {
     /** Long enough for a peer's measure of its link to rise to a new rate. */
     private static final long REMEASURING_MILLIS = 5_000;
 
+    /** If two periods' last reports are further than this from a period apart, the bytes stopped or started between. */
+    private static final double MOST_SKEW = 0.4;
+
     final BacklogSender sender;
 
     /** When its peer began to catch up, which may have been on an earlier stream or link. */
-    final long sinceMillis;
+    private final long sinceMillis;
 
     private boolean running;
     private boolean ranWholePeriod;
     private boolean wasHeldBack;
     private long countedBytes;
+    private long countedMillis;
     private double bytesPerSecond;
+
+    /** In the last period that it ran throughout. Until there is one, it may be as fast as any. */
+    private double steadyBytesPerSecond = Double.POSITIVE_INFINITY;
+
     private double weight = 1;
     private long millisUntilRemeasured;
 
@@ -41,6 +49,14 @@ final class ScheduledBacklog {
         this.sender = sender;
         this.sinceMillis = sinceMillis;
         countedBytes = deliveredBytes();
+    }
+
+    /** The same peer's next stream, which keeps its age, and is probably no faster. */
+    ScheduledBacklog continuedBy(BacklogSender next) {
+        ScheduledBacklog continued = new ScheduledBacklog(next, sinceMillis);
+        continued.weight = weight;
+        continued.steadyBytesPerSecond = steadyBytesPerSecond;
+        return continued;
     }
 
     /**
@@ -78,10 +94,18 @@ final class ScheduledBacklog {
 
     /** Ends a period of measurement. */
     void measure(long periodMillis) {
-        long before = countedBytes;
-        countedBytes = deliveredBytes();
-        bytesPerSecond = (countedBytes - before) * 1000.0 / periodMillis;
-        millisUntilRemeasured -= ranWholePeriod ? periodMillis : 0;
+        long bytes = deliveredBytes() - countedBytes;
+        long betweenReports = sender.peer().arrivedMillis() - countedMillis;
+        countedBytes += bytes;
+        countedMillis += betweenReports;
+        // A slow link brings only a few lumps of bytes in a period. Timed from lump to lump, a steady rate reads
+        // steady.
+        boolean isSteady = ranWholePeriod && Math.abs(betweenReports - periodMillis) < MOST_SKEW * periodMillis;
+        bytesPerSecond = bytes * 1000.0 / (isSteady ? betweenReports : periodMillis);
+        if (ranWholePeriod) {
+            steadyBytesPerSecond = bytesPerSecond;
+            millisUntilRemeasured -= periodMillis;
+        }
     }
 
     /** A peer measures only while bytes arrive. So after a wait it still reports the share that it had before that. */
@@ -112,9 +136,10 @@ final class ScheduledBacklog {
         return weight;
     }
 
+    /** One that is stopped is judged by its last whole period, since the best rate may have been unknown then. */
     void weighAgainst(double bestBytesPerSecond) {
         double least = wasHeldBack || sender.isReading() ? weight : WEIGHT_KEPT * weight;
-        weight = Math.clamp(bytesPerSecond / Math.max(1, WHOLE_FROM * bestBytesPerSecond), least, 1);
+        weight = Math.clamp(steadyBytesPerSecond / Math.max(1, WHOLE_FROM * bestBytesPerSecond), least, 1);
     }
 
     /** How much of the link's time it will take before there is room for one behind it, in bytes. */

@@ -27,7 +27,7 @@ public final class UplinkScheduler {
     /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
     private static final long AGE_KEPT_MILLIS = 30_000;
 
-    private record Interrupted(long sinceMillis, long leftMillis) {}
+    private record Interrupted(ScheduledBacklog backlog, long leftMillis) {}
 
     private final Environment env;
     private final @Nullable TokenBucket statedRate;
@@ -55,7 +55,9 @@ public final class UplinkScheduler {
         ScheduledBacklog backlog = bySender.get(sender);
         if (backlog == null) {
             Interrupted earlier = interrupted.remove(sender.peer().name());
-            backlog = new ScheduledBacklog(sender, earlier == null ? env.nowMillis() : earlier.sinceMillis());
+            backlog = earlier == null
+                    ? new ScheduledBacklog(sender, env.nowMillis())
+                    : earlier.backlog().continuedBy(sender);
             bySender.put(sender, backlog);
             link.onJoined(backlog);
             List<ScheduledBacklog> more = new ArrayList<>(ranked);
@@ -86,7 +88,7 @@ public final class UplinkScheduler {
     /** The sender's stream has ended. */
     public void interrupt(BacklogSender sender) {
         if (bySender.get(sender) instanceof ScheduledBacklog backlog) {
-            interrupted.put(sender.peer().name(), new Interrupted(backlog.sinceMillis, env.nowMillis()));
+            interrupted.put(sender.peer().name(), new Interrupted(backlog, env.nowMillis()));
             finish(sender);
         }
     }

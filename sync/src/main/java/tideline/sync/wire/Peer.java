@@ -34,6 +34,9 @@ public interface Peer {
     /** The peer's last word on how this link's bytes are reaching it. */
     Message.Arrived arrived();
 
+    /** When that word came. */
+    long arrivedMillis();
+
     /** How fast the link can bring bytes from the peer, however busy either end is. Empty while that is not known. */
     OptionalLong linkBytesPerSecond();
 

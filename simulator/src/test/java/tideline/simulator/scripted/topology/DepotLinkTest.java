@@ -201,6 +201,67 @@ class DepotLinkTest extends Script {
         assertTrue(seconds.getLast() < seconds.getFirst() + 8, seconds::toString);
     }
 
+    /** So little arrives in a period that one report more or less is a quarter of it. */
+    @RepeatedTest(SEEDS)
+    void twoTrainsOnSlowLinksOfTheirOwnAreNotTakenForACrowd() {
+        storm = new Storm(fleet, Storm.TUNING);
+        trains = storm.addTrains(2, "depot-1");
+        fleet.converge();
+        storm.leave(trains);
+        storm.miss(5);
+        trains.forEach(train -> fleet.network().setRoute(fleet.at("depot-1"), train, new NetworkRoute(10, 2, 8_000)));
+        storm.bringBack(trains, 0);
+        fleet.runFor(ofSeconds(20));
+        assertTrue(wasReported(ReplicaEvent.SwitchedToCompacted.class));
+    }
+
+    /** The log's average write is tiny, so by that the gap would be too small to schedule. */
+    @RepeatedTest(1)
+    void aGapOfLargeWritesAfterManySmallOnesKeepsToTheStatedRate() {
+        storm = new Storm(fleet, new SyncTuning(100_000, 4_000, 4_000, 10_000, 8, 4, 45_000, 0));
+        trains = storm.addTrains(1, "depot-1");
+        fleet.converge();
+        for (int i = 0; i < 100; i++) {
+            save(fleet.at("writer"), 100);
+        }
+        fleet.converge();
+        storm.leave(trains);
+        storm.miss(2);
+        assertTrue(returnTogether().getFirst() > 7, "84 KB at 10 KB a second");
+    }
+
+    /** No bytes arrive, but to take its trains for stalled and let all in would only give it more to do. */
+    @RepeatedTest(SEEDS)
+    void aDepotThatCannotReadItsLogServesOneAtATime() {
+        leave(Storm.TUNING, 10);
+        depot.slowDown(Lane.BULK, 600_000);
+        storm.bringBack(trains, 0);
+        fleet.runFor(ofSeconds(8));
+        assertEquals(
+                1,
+                trains.stream()
+                        .filter(train -> linkOf(train).queuePlace() == null)
+                        .count());
+    }
+
+    /** The train asks while it is far behind, but its question is held up until the depot has sent it everything. */
+    @RepeatedTest(5)
+    void aLiveStreamThatHasBeenSentAllIsNotCompacted() {
+        storm = new Storm(fleet, Storm.TUNING);
+        depot = fleet.at("depot-1");
+        Machine train = storm.addTrains(1, "depot-1").getFirst();
+        fleet.converge();
+        storm.miss(10);
+        fleet.network().setRoute(depot, train, SLOW);
+        Runnable unblock = fleet.network().block(train, depot);
+        storm.miss(6);
+        fleet.network().setRoute(depot, train, NetworkRoute.FAST);
+        fleet.runFor(ofSeconds(1));
+        unblock.run();
+        fleet.runFor(ofSeconds(5));
+        assertFalse(wasReported(ReplicaEvent.SwitchedToCompacted.class));
+    }
+
     @RepeatedTest(1)
     void theLastOfACrowdOfLaggingStreamsIsNotCompacted() {
         storm = new Storm(fleet, Storm.TUNING);
