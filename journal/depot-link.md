@@ -67,7 +67,29 @@ prefer what it was really delivering. The next run did the same again, and this 
 Its gap was made by load, so now a live stream is not compacted within five minutes of such a crowd.
 The third run did it yet again, to a train that had become `current` a tenth of a second before, with 2,187 writes to go. The depot had believed the train's own figure for what was left, although it had sent it all, and had so
 forgotten that this was a live stream. It now refuses a live stream that it has nothing queued for. In the one run since, at `2883e40`, nobody came compacted and no link fell silent: the median took 40.7 s and the worst 73.9, on ten cores of a busy machine.
-That last mend has no test in the simulator, and one clean run is weak evidence against a fault that struck one train in 39.
+One clean run is weak evidence against a fault that struck one train in 39. That mend's test holds the train's question back until the depot has sent everything.
+
+### Two slow trains that passed for a crowd
+
+The independent check found the opposite fault: two trains on 2 Mbit/s links of their own were not compacted, in four runs of six. We blamed a proxy's first burst, and a peak rate that counts bytes which a socket has only swallowed.
+**Both guesses missed the cause.** The proxy passes 32 KB at a time, so half a second brings three, four or five pieces, and a steady link reads a quarter high or low. The uncrowded rate kept a high reading, any low one then looked like a crowd, and each such period began ten more seconds of doubt.
+TLS's records of 16 KB would do the same on a real link. The simulator showed it in 16 seeds of 24, once its link was slow enough for reports to come in lumps.
+
+We thought of averaging over more periods, which would slow the start of every storm, and of probing whenever a train asks, which idles the link. Timing each rate from one report to another removes the noise at its source, and no seed of 24 fails.
+
+The same run estimated a compacted transfer at 3 s that would have taken 58. The estimate sampled the start of each range of keys, but the ranges came from the files, and so all the new, unflushed rows lay unsampled at the end of one. Ranges now divide those rows too.
+
+### Slow trains at the head of the queue
+
+A slow train that is served first is the fastest that the depot knows, and so counts as a whole transfer. It kept that weight while it was stopped, and got it back with each new stream. These are 96 seeds of `DepotLinkTest`'s case with five slow trains among twenty.
+
+| | seeds in which a fast train took over 34 s | the last fast train, median | the same, worst |
+|---|---|---|---|
+| before | 18 | 32.6 | 52.1 |
+| a new stream keeps the weight | 15 | | |
+| and one that is stopped is weighed again by its last whole period (kept) | 10 | 32.2 | 44.4 |
+
+The link alone needs about 29 s. One more change was tried and dropped: distrusting an uncrowded rate that transfers had passed since its last test did not mend the one seed that it was meant for.
 
 ## Moving to a depot that has nothing
 
@@ -79,8 +101,7 @@ Since `a57a96e` the enquiry names a map that the train's own depot has announced
 **Connected trains lag for longer than before:** a p99 of 36 s, against 14.5. The uploads of the returning trains are now all in within four seconds, and each of the other depot's 39 trains must be sent all of them before any newer write. That is 37 s of its link.
 Before, the uploads probably trickled in, with live writes between them. We have not confirmed that.
 
-**A full link can still silence a connection.** In three runs, three connected trains got no byte for ten seconds while 39 lagging streams shared the link, and had to link again. That looks like TCP backing off after repeated losses.
-Lagging streams could be let through a few at a time, as backlogs are. We have not built that.
+**A full link could still silence a connection.** In three runs, three connected trains got no byte for ten seconds while 39 lagging streams shared the link, and had to link again. [See below](#why-a-full-link-fell-silent).
 
 **Uncapped depots queue trains.** In `storm-240.rig`, 21 of 70 trains were queued and moved, and the storm was slower than before. The machines were 68% busy, and when more transfers start on busy machines, each slows down just as it would on a full link.
 
@@ -94,6 +115,22 @@ In the third, a train says in each `Arrived` whether messages are waiting for it
 | that, with trains that say when they are busy (kept) | 4.5 | 11.8 | 5.7 | 9.0 |
 
 So the loss was real, and most of it is gone: the medians are 8% above the old ones, and the worst is once better and once worse. The capped rows have not been run again on real machines since this change.
+
+### Why a full link fell silent
+
+The rig's proxies lose no packets, so we put a depot and 39 connected trains in network namespaces, with a router between them whose queue was the kernel's `tbf`. The depot then took one burst of random values, enough for 38 s of its link.
+The machine was busy with other work.
+
+| packets | link | queue | packets lost | links that fell silent | with retransmissions at most a second apart |
+|---|---|---|---|---|---|
+| 1,500 bytes | 50 Mbit/s | 20 ms | 4% | 0 | not run |
+| 60 KB, as on the machines above | 500 Mbit/s | 50 ms | 31% | 0 | not run |
+| 60 KB | 500 Mbit/s | 10 ms | 53% | 17, 14, 10 | 0, 1, 0 |
+
+BBR keeps at least four packets in flight, so 39 connections overrun any queue that holds fewer than 156. TCP doubles its wait after each loss, and five in a row make ten seconds. Bounding that wait takes one socket option, and suits a radio that fades too.
+The last train had the burst after 38.5, 39.9 and 39.3 s without the bound, and after 43.8, 38.7 and **64.9** with it. A starved connection is no longer replaced by a fresh one, which may be the reason.
+
+We had meant to let lagging streams through a few at a time, and did not build it. Those that had their turn would go on taking live writes, so by calculation the last would lag for 48 s in place of 37. Shorter turns would leave nothing for the estimator to measure.
 
 ### The yard
 
