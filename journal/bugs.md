@@ -62,3 +62,7 @@
 | A stolen train that called itself a depot could list 148,500 names. Memory was bounded, but each status then held the protocol's thread for 0.7 to 1.1 s, on a shared core. | an attacker's suspicion, then `StolenTrainTest` | The view lists at most 10,000 names, and merges them by hash before it sorts them. The same status takes 60 to 87 ms. |
 | A peer that dialled 200 times in ten seconds, each time as a new process, held 200 leases, all of which are saved in one file on the commit lane | the same | A name has at most four, and the one renewed longest ago gives way. |
 | The 12 hours after which an abandoned transfer is dropped began again at each start, so a train that rebooted daily kept it, and reclaimed nothing | reading our own list of limits | The running time is saved every five minutes. Going by the file's date would be simpler, but a wrong clock would then throw away a good transfer. |
+| After its depot came back on an old disk, a train still said that no write was unsent, and `status --until-synced` would have let an operator wipe the only copy | the repeated attack | What a train takes to be confirmed is cut back to what its depot holds, each time they link. |
+| A train that listed neighbours and no depot took itself for a replica that stands alone, and was `current` for ever | the same | It is `offline`. |
+| A gap of a few large writes after many small ones skipped the depot's queue, and went at 479 Mbit/s where `--uplink` said 8 | the same | A gap is sized by its own segments, and not by the whole log's mean. |
+| A depot with a full disk filled its heap with its 39 trains' small writes, in about two hours of them | the same | A window also counts messages. |

@@ -18,6 +18,9 @@ public final class SendWindow<T> {
     /** Charged for each message, so that empty ones are bounded too. */
     public static final int MESSAGE_BYTES = 64;
 
+    /** A small message takes several times its charge of the receiver's heap, for as long as its disk is full. */
+    static final int MAX_MESSAGES = 4_096;
+
     private static final long PROMPT_MILLIS = 1_000;
 
     private record Sent<T>(long bytes, long atMillis, T note) {}
@@ -45,7 +48,7 @@ public final class SendWindow<T> {
         long behindOldest = unconfirmed.isEmpty()
                 ? 0
                 : unconfirmedBytes - unconfirmed.element().bytes();
-        return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES;
+        return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES && unconfirmed.size() < MAX_MESSAGES;
     }
 
     public long confirmedBytes() {

@@ -1,5 +1,6 @@
 package tideline.sync.stream;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,6 +21,17 @@ class SendWindowTest {
         assertTrue(window.hasRoom());
         window.sent(100_000, 0, "second");
         assertFalse(window.hasRoom());
+    }
+
+    @Test
+    void aReceiverThatStopsConfirmingIsSentOnlySoManySmallMessages() {
+        SendWindow<String> wide = new SendWindow<>(SendWindow.MAX_BYTES);
+        wide.confirm(0, 0, _ -> {});
+        int sent = 0;
+        for (; wide.hasRoom(); sent++) {
+            wide.sent(90, 0, "one write");
+        }
+        assertEquals(SendWindow.MAX_MESSAGES, sent);
     }
 
     @Test
