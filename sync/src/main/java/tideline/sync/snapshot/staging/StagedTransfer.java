@@ -133,6 +133,10 @@ public final class StagedTransfer {
         }
     }
 
+    public boolean isActiveWithin(long millis) {
+        return idleTime.millis() < millis;
+    }
+
     public boolean isStale() {
         return !isEmpty() && idleTime.millis() > KEEP_MILLIS;
     }
