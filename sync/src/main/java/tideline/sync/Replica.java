@@ -301,7 +301,6 @@ public final class Replica {
             logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());
             committer.lookForRoom();
             logMaintenance.tick(committer.isDiskFull());
-            snapshots.holds = links::holds;
             snapshots.tick(committer.isDiskFull());
             installation.tick(permit.isTaken());
             salvager.tick(!stateTracker.awaitsDepot());

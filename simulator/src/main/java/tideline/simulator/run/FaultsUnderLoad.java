@@ -23,22 +23,11 @@ final class FaultsUnderLoad {
 
     /** @throws Violation if a check fails */
     void run(Nemesis nemesis) {
-        tideline.sync.snapshot.SnapshotPool.healed = false;
         watchForRot();
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
-        tideline.sync.snapshot.SnapshotPool.healed = true;
-        long t0 = fleet.nowMillis();
-        long[] n = {0, 0};
-        fleet.listen((m, e) -> {
-            if (e instanceof ReplicaEvent.ScanBegun) n[0]++;
-            if (e instanceof ReplicaEvent.SnapshotInstalled) n[1]++;
-        });
         String lagging = recoverUnderLoad();
-        System.out.println("RECOVERED " + (fleet.nowMillis() - t0) + " scans " + n[0] + " installs " + n[1]
-                + (lagging == null ? "" : " FAILED"));
-        if (Boolean.getBoolean("quick")) return;
         if (nemesis.mayDestroyData()) {
             fleet.converge();
         } else {

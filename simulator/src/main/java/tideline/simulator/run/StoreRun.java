@@ -45,9 +45,7 @@ final class StoreRun {
     private StoreRun(Fleet fleet) {
         this.fleet = fleet;
         this.random = fleet.random();
-        this.focus = Boolean.getBoolean("aim")
-                ? StoreRunFocus.SALVAGE
-                : StoreRunFocus.values()[random.nextInt(StoreRunFocus.values().length)];
+        this.focus = StoreRunFocus.values()[random.nextInt(StoreRunFocus.values().length)];
         this.reclaimAfterMillis = switch (focus) {
             case PREPARED_SNAPSHOTS -> oneOf(10_000, 15_000);
             case JOINS -> oneOf(2_000, 4_000);
@@ -75,7 +73,7 @@ final class StoreRun {
     }
 
     private void run(Path folder) {
-        if (!Boolean.getBoolean("aim")) fleet.keepStoresIn(folder, focus);
+        fleet.keepStoresIn(folder, focus);
         fleet.tell(() -> "the focus is " + focus);
         tuneFleet();
         List<Machine> depots = addDepots();
@@ -141,9 +139,7 @@ final class StoreRun {
     }
 
     private void tuneFleet() {
-        fleet.network()
-                .setUsualRoute(new NetworkRoute(
-                        oneOf(1, 25), Boolean.getBoolean("aim") ? 20 : oneOf(20, 20, 10_000), oneOf(256, 4_096)));
+        fleet.network().setUsualRoute(new NetworkRoute(oneOf(1, 25), oneOf(20, 20, 10_000), oneOf(256, 4_096)));
         int readBytes = oneOf(500, 1 << 20);
         fleet.tune(new SyncTuning(
                 oneOf(5, 1_000),
@@ -162,7 +158,7 @@ final class StoreRun {
         if (isFleeting || random.nextInt(3) > 0) {
             fleet.clients().moveOn(isFleeting ? 2 : oneOf(5, 15));
         }
-        if (random.nextBoolean() && !Boolean.getBoolean("aim")) {
+        if (random.nextBoolean()) {
             fleet.clients().useIndexes();
         }
     }

@@ -167,13 +167,6 @@ public final class Inbound implements CatchUpPermit.Holder {
         return phase instanceof Receiving(DeltaReceiver delta) && delta.isBusy();
     }
 
-    public boolean bringsSnapshot() {
-        return isBelowCutoff(reply)
-                && (holdsPermit()
-                        || phase instanceof Idle(boolean needsPermit) && needsPermit
-                        || staged.isActiveWithin(2_000));
-    }
-
     public boolean isTakingDelta() {
         return phase instanceof Receiving(DeltaReceiver _);
     }

@@ -77,27 +77,12 @@ public final class SnapshotPool {
                 .forEach(disk::delete);
     }
 
-    public static boolean healed;
-
-    public static boolean on(int bit) {
-        return healed && (Integer.getInteger("mends", 0) & bit) != 0;
-    }
-
-    public java.util.function.Predicate<Peer> holds = _ -> false;
-    private final java.util.Map<Taker, Long> deferred = new java.util.LinkedHashMap<>();
-
     /** Deletes the snapshots that are no longer worth their space. */
     public void tick(boolean isFull) {
         diskIsFull = isFull;
-        for (Taker t : List.copyOf(deferred.keySet())) {
-            if (!holds.test(t.peer()) || env.nowMillis() - deferred.get(t) > 30_000) {
-                deferred.remove(t);
-                find(t);
-            }
-        }
         int idle = 0;
         for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {
-            if (diskIsFull || (!snapshot.isUseful() && (!on(1) || snapshot.isUnusedFor(0)))) {
+            if (diskIsFull || !snapshot.isUseful()) {
                 snapshot.chunks().abandon();
             }
             if (!snapshot.isUnusedFor(0) || snapshot.chunks().isBusy()) {
@@ -156,11 +141,6 @@ public final class SnapshotPool {
     }
 
     void await(Taker taker) {
-        if (on(2) && holds.test(taker.peer())) deferred.put(taker, env.nowMillis());
-        else find(taker);
-    }
-
-    void find(Taker taker) {
         // A prepared snapshot has chunks that an old peer cannot read.
         if (taker.peer().canTake(KeyReached.class) && begunBy(taker).isEmpty()) {
             choosing.add(taker);
@@ -177,7 +157,6 @@ public final class SnapshotPool {
     }
 
     void leave(Taker taker) {
-        deferred.remove(taker);
         choosing.remove(taker);
         waiting.remove(taker);
     }

@@ -150,14 +150,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return dialler.hasPeers() || table.sessions().stream().anyMatch(Session::isDepot);
     }
 
-    public boolean holds(Peer taker) {
-        return env.isDepot()
-                && table.sessions().stream()
-                        .anyMatch(s -> s.isStreaming()
-                                && s.inbound().bringsSnapshot()
-                                && (!s.isDepot() || taker.role() == Role.TRAIN));
-    }
-
     public int streamCount() {
         return (int) table.sessions().stream().filter(Session::isStreaming).count();
     }

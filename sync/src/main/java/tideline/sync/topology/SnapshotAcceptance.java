@@ -46,17 +46,10 @@ final class SnapshotAcceptance {
                 return false;
             }
         }
-        boolean tf = tideline.sync.snapshot.SnapshotPool.on(4);
-        if (tf
-                && offering.isDepot()
-                && nowMillis - offeredMillis < 30_000
-                && sessions.stream()
-                        .anyMatch(s ->
-                                !s.isDepot() && s.isStreaming() && s.inbound().bringsSnapshot())) return false;
         boolean othersMayYetAnswer = !dialler.hasHeardFromAll() && nowMillis - firstUpMillis < DepotTree.GRAFT_MILLIS;
         return !othersMayYetAnswer
                 && fellows.stream()
-                        .filter(other -> (!offering.isDepot() && !tf)
+                        .filter(other -> !offering.isDepot()
                                 || !other.heard().announcement().needsSnapshot())
                         .noneMatch(other -> other.heard().deadlines().overdueWrite(nowMillis) != null);
     }

@@ -133,10 +133,6 @@ public final class StagedTransfer {
         }
     }
 
-    public boolean isActiveWithin(long millis) {
-        return idleTime.millis() < millis;
-    }
-
     public boolean isStale() {
         return !isEmpty() && idleTime.millis() > KEEP_MILLIS;
     }
