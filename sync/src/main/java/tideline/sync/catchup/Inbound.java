@@ -167,6 +167,11 @@ public final class Inbound implements CatchUpPermit.Holder {
         return phase instanceof Receiving(DeltaReceiver delta) && delta.isBusy();
     }
 
+    /** Since when the peer has had nothing but a snapshot to offer; null unless its last verdict said so. */
+    public @Nullable Long snapshotOfferedMillis() {
+        return isBelowCutoff(reply) ? belowCutoffSinceMillis : null;
+    }
+
     public boolean isTakingDelta() {
         return phase instanceof Receiving(DeltaReceiver _);
     }

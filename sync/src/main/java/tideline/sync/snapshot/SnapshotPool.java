@@ -82,7 +82,9 @@ public final class SnapshotPool {
         diskIsFull = isFull;
         int idle = 0;
         for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {
-            if (diskIsFull || !snapshot.isUseful()) {
+            // One that the log has left behind is finished for its takers, who can then share the next. Cut short, each
+            // would need two scans of its own: one for the keys that it lacks, and one to bring the others level.
+            if (diskIsFull || (!snapshot.isUseful() && snapshot.isUnusedFor(0))) {
                 snapshot.chunks().abandon();
             }
             if (!snapshot.isUnusedFor(0) || snapshot.chunks().isBusy()) {

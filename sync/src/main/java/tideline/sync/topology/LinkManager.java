@@ -211,6 +211,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public void afterInstall(boolean installed) {
+        if (installed) {
+            snapshotAcceptance.onInstalled();
+        }
         for (Session session : table.sessions()) {
             session.outbound().suspend(false);
             if (installed) {

@@ -13,11 +13,15 @@ final class SnapshotAcceptance {
     /** A train can bring news from one depot a moment sooner than the links between depots do. */
     private static final long TRAIN_LEAD_MILLIS = 5_000;
 
+    /** The longest that trains, whose links may be very slow, keep a depot from taking a fellow's snapshot. */
+    private static final long TRAINS_FIRST_MILLIS = 30_000;
+
     private final Environment env;
     private final Dialler dialler;
     private final KnownDepots depots;
     private final long startedMillis;
     private long firstUpMillis;
+    private long installedMillis = Long.MIN_VALUE;
 
     SnapshotAcceptance(Environment env, Dialler dialler, KnownDepots depots) {
         this.env = env;
@@ -29,6 +33,10 @@ final class SnapshotAcceptance {
     /** @param before the sessions that were up already */
     void onLinkUp(List<Session> before) {
         firstUpMillis = before.stream().anyMatch(Session::isDepot) ? firstUpMillis : env.nowMillis();
+    }
+
+    void onInstalled() {
+        installedMillis = env.nowMillis();
     }
 
     /** @param offeredMillis since when this peer has had nothing but a snapshot to offer */
@@ -46,12 +54,34 @@ final class SnapshotAcceptance {
                 return false;
             }
         }
+        if (offering.isDepot()
+                && nowMillis - offeredMillis < TRAINS_FIRST_MILLIS
+                && sessions.stream().anyMatch(other -> goesFirst(other, sessions, restoring))) {
+            return false;
+        }
+        boolean awaitsOnlyDeltas = offering.isDepot() || hasOutlivedInstall(offeredMillis);
         boolean othersMayYetAnswer = !dialler.hasHeardFromAll() && nowMillis - firstUpMillis < DepotTree.GRAFT_MILLIS;
         return !othersMayYetAnswer
                 && fellows.stream()
-                        .filter(other -> !offering.isDepot()
+                        .filter(other -> !awaitsOnlyDeltas
                                 || !other.heard().announcement().needsSnapshot())
                         .noneMatch(other -> other.heard().deadlines().overdueWrite(nowMillis) != null);
+    }
+
+    /**
+     * A train that still offers only a snapshot after an install probably holds the only copies. Those set off another
+     * round of snapshots whenever they come in, so they do not wait for the rounds among the depots to end.
+     */
+    private boolean goesFirst(Session session, List<Session> sessions, boolean restoring) {
+        return !session.isDepot()
+                && session.isStreaming()
+                && session.inbound().snapshotOfferedMillis() instanceof Long offeredMillis
+                && hasOutlivedInstall(offeredMillis)
+                && accepts(session, offeredMillis, sessions, restoring);
+    }
+
+    private boolean hasOutlivedInstall(long offeredMillis) {
+        return offeredMillis < installedMillis;
     }
 
     /**

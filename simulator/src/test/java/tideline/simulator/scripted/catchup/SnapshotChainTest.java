@@ -1,0 +1,115 @@
+package tideline.simulator.scripted.catchup;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message;
+
+/**
+ * A train whose log was damaged can pass its unsent writes on only as a snapshot. A depot that installs one puts all its
+ * peers below its cutoff, so each such train sends a round of snapshots through the fleet.
+ */
+class SnapshotChainTest extends Script {
+    private Machine depot;
+    private Machine fellow;
+    private Machine last;
+
+    @RepeatedTest(SEEDS)
+    void trainsGoOnSharingScansWhenTheirDepotInstallsASnapshotMeanwhile() {
+        depot = addDepotWithWitness();
+        Machine damaged = fleet.addTrain("damaged", "depot-1");
+        List<Machine> trains = IntStream.range(0, 4)
+                .mapToObj(number -> fleet.addTrain("train-" + number, "depot-1"))
+                .toList();
+        fleet.converge();
+        List<Runnable> exits = trains.stream().map(fleet.network()::isolate).toList();
+        putRecords(depot, 200);
+        fleet.runFor(BEYOND_RETENTION);
+        Runnable arrive = loseLogOfUnsent(damaged, 50);
+        depot.slowDown(Lane.BULK, 200);
+        exits.forEach(Runnable::run);
+        trains.forEach(train -> runUntilReceived(train, 2, Message.Chunk.class::isInstance));
+        arrive.run();
+        runUntilCaughtUp(depot);
+        assertTrue(trains.stream().allMatch(train -> installs(train) == 0), "the first scan is under way");
+        trains.forEach(this::runUntilCaughtUp);
+
+        assertFalse(wasReported(ReplicaEvent.TransferResumed.class));
+        assertTrue(scans() <= 4, scans() + " scans");
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainsOnlyCopiesDoNotWaitForTheSnapshotsAmongDepots() {
+        offerFromFellowAmidUpload(200);
+        fleet.runUntil(() -> installs(depot) == 2);
+
+        assertTrue(depot.shown().containsAll(last.shown()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSlowTrainKeepsItsDepotFromAFellowsSnapshotOnlyForAWhile() {
+        offerFromFellowAmidUpload(1_200);
+        fleet.runFor(ofSeconds(35));
+
+        assertTrue(depot.shown().containsAll(fellow.shown()), fleet::toString);
+        assertFalse(depot.shown().containsAll(last.shown()));
+        finish();
+    }
+
+    /** Two trains come to one depot. While the second is uploading, a third comes to the other depot. */
+    private void offerFromFellowAmidUpload(int records) {
+        List<Machine> depots = addDepots(2);
+        depot = depots.getFirst();
+        fellow = depots.getLast();
+        Machine first = fleet.addTrain("first", "depot-1");
+        last = fleet.addTrain("last", "depot-1");
+        Machine other = fleet.addTrain("other", "depot-2");
+        fleet.converge();
+        Runnable firstArrives = loseLogOfUnsent(first, 50);
+        Runnable lastArrives = loseLogOfUnsent(last, records);
+        Runnable otherArrives = loseLogOfUnsent(other, 50);
+        fleet.network().setRoute(depot, first, NetworkRoute.slow(2));
+        fleet.network().setRoute(depot, last, NetworkRoute.slow(2));
+        firstArrives.run();
+        runUntilReceived(depot, 1, Message.Chunk.class::isInstance);
+        lastArrives.run();
+        fleet.runUntil(() -> installs(depot) == 1);
+        otherArrives.run();
+        fleet.runUntil(() -> fellow.shown().containsAll(other.shown()));
+    }
+
+    /** Returns what brings it back from its tunnel. */
+    private Runnable loseLogOfUnsent(Machine train, int records) {
+        Runnable arrive = fleet.network().isolate(train);
+        putRecords(train, records);
+        train.process().store().flush();
+        train.damageLog();
+        train.start();
+        fleet.runFor(ofSeconds(1));
+        return arrive;
+    }
+
+    private void putRecords(Machine writer, int records) {
+        for (int record = 0; record < records; record++) {
+            save(writer, Op.PUT, Merge.LATEST, writer + "-" + record, Field.of("v", '"' + "x".repeat(100) + '"'));
+        }
+    }
+
+    private static long installs(Machine machine) {
+        return machine.status().received().snapshots();
+    }
+}
