@@ -162,6 +162,10 @@ public final class Inbound implements CatchUpPermit.Holder {
         return phase instanceof Receiving(DeltaReceiver delta) ? delta.stalledMillis() : 0;
     }
 
+    public boolean hasLoggedWithin(long millis) {
+        return phase instanceof Receiving(DeltaReceiver delta) && delta.hasLoggedWithin(millis);
+    }
+
     /** Whether a delta is arriving faster than this replica can log it. */
     public boolean isBusy() {
         return phase instanceof Receiving(DeltaReceiver delta) && delta.isBusy();

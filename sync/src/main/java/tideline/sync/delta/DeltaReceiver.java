@@ -98,6 +98,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private final Deque<Long> unloggedSinceMillis = new ArrayDeque<>();
 
     private long movedMillis;
+    private long loggedMillis = Long.MIN_VALUE;
     private boolean begun;
     private boolean closed;
 
@@ -151,6 +152,10 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     /** For how long messages have been here without one of them reaching the log. */
     public long stalledMillis() {
         return unloggedSinceMillis.isEmpty() ? 0 : env.nowMillis() - movedMillis;
+    }
+
+    public boolean hasLoggedWithin(long millis) {
+        return loggedMillis > env.nowMillis() - millis;
     }
 
     public boolean isBusy() {
@@ -242,6 +247,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
             case RemoteBatch.Logged(var fresh, long duplicates, long logEnd) -> {
                 unloggedSinceMillis.remove();
                 movedMillis = env.nowMillis();
+                loggedMillis = movedMillis;
                 count(fresh, duplicates);
                 sampledBytes += arrival.sizeBytes;
                 sampledWrites += Blocks.writeCount(fresh) + duplicates;

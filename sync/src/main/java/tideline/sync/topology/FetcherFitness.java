@@ -25,8 +25,7 @@ record FetcherFitness(Upstream asRoot, boolean canServe, boolean isDeepInSnapsho
     /** @param depot null unless one is linked and answering */
     static FetcherFitness of(
             Environment env, boolean takesWrites, List<Session> sessions, @Nullable Session depot, boolean restoring) {
-        boolean canLog = takesWrites
-                && sessions.stream().allMatch(session -> session.inbound().stalledMillis() < STALL_MILLIS);
+        boolean canLog = takesWrites && !isStalled(sessions);
         List<String> self = List.of(env.name());
         if (depot == null) {
             return new FetcherFitness(new Upstream(Upstream.NO_DEPOT, false, false, self), canLog, false);
@@ -56,5 +55,13 @@ record FetcherFitness(Upstream asRoot, boolean canServe, boolean isDeepInSnapsho
             return other.outranks(asRoot);
         }
         return !asRoot.reachesDepot() || (other.fetching() && (other.backlog() == 0 || !isDeepInSnapshot));
+    }
+
+    /** On a busy train a child's upload may queue for seconds, and that costs the others nothing while the log moves. */
+    private static boolean isStalled(List<Session> sessions) {
+        return sessions.stream()
+                .filter(session -> session.inbound().stalledMillis() >= STALL_MILLIS)
+                .anyMatch(stalled -> stalled.isWanted()
+                        || sessions.stream().noneMatch(other -> other.inbound().hasLoggedWithin(STALL_MILLIS)));
     }
 }

@@ -65,7 +65,8 @@ final class HeartbeatSender {
             return session.isDepot();
         }
         return session.link().isNeighbour()
-                || (session.inbound().holdsPermit() && sessions.stream().anyMatch(NeighbourTree::isChild));
+                || (session.inbound().holdsPermit()
+                        && sessions.stream().anyMatch(each -> NeighbourTree.isChild(each, env.name())));
     }
 
     private static List<Owed> owed(List<Session> sessions) {

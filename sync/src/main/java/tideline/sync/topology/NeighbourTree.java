@@ -24,12 +24,16 @@ public final class NeighbourTree implements StreamTree {
     /** Long enough for the news of a lost parent to cross the yard, so that only the best orphan goes to the depot. */
     private static final long ORPHAN_MILLIS = 300;
 
+    /** Long enough for a crowd to spread down a tree. A child that is left over after it has nowhere else to go. */
+    private static final long CROWDED_MILLIS = 1_000;
+
     private sealed interface Phase {}
 
     /** Streams with its depot, if it has one. */
     private record Root() implements Phase {}
 
-    private record Child(ParentCandidate parent) implements Phase {}
+    /** @param streams false while it waits to be taken on, since all that look for a place at once find the same one */
+    private record Child(ParentCandidate parent, long sinceMillis, boolean streams) implements Phase {}
 
     /** Streams with its depot for a moment, in case that is quicker than this fetcher. */
     private record OnTrial(ParentCandidate fetcher, long untilMillis) implements Phase {}
@@ -60,8 +64,9 @@ public final class NeighbourTree implements StreamTree {
         blocklist = new FetcherBlocklist(env);
     }
 
-    static boolean isChild(Session session) {
-        return session.link().isNeighbour() && session.isWantedByPeer();
+    /** Whether the peer has chosen this train for its parent. It may not have asked for a stream yet. */
+    static boolean isChild(Session session, String self) {
+        return session.neighbouring().peerPlace() instanceof TreePlace place && self.equals(place.parent());
     }
 
     @Override
@@ -71,7 +76,7 @@ public final class NeighbourTree implements StreamTree {
         List<ParentCandidate> candidates =
                 candidatesAmong(sessions, fitness.asRoot().reachesDepot());
         phase = switch (phase) {
-            case Child(var parent) -> review(parent, candidates);
+            case Child child -> review(child, candidates);
             case Orphan(long untilMillis) when env.nowMillis() < untilMillis -> phase;
             case OnTrial(var fetcher, long untilMillis) ->
                 env.nowMillis() < untilMillis ? phase : endTrial(fetcher.name());
@@ -80,15 +85,15 @@ public final class NeighbourTree implements StreamTree {
                         .map(this::follow)
                         .orElseGet(Root::new);
         };
-        children.removeIf(child -> !isChild(child) || !sessions.contains(child));
+        children.removeIf(child -> !isChild(child, env.name()) || !sessions.contains(child));
         sessions.stream()
-                .filter(session -> isChild(session) && !children.contains(session))
+                .filter(session -> isChild(session, env.name()) && !children.contains(session))
                 .forEach(children::add);
         TreePlace place = place(fitness);
         for (Session session : sessions) {
             session.want(
-                    phase instanceof Child(var parent)
-                            ? session == parent.session()
+                    phase instanceof Child child
+                            ? child.streams() && session == child.parent().session()
                             : !(phase instanceof Orphan) && session.isDepot());
             session.neighbouring().tell(place);
         }
@@ -103,7 +108,7 @@ public final class NeighbourTree implements StreamTree {
         if (phase instanceof OnTrial) {
             return;
         }
-        if (!(phase instanceof Child(var parent) && answeringDepot(sessions) instanceof Session depot)) {
+        if (!(phase instanceof Child(var parent, var _, var _) && answeringDepot(sessions) instanceof Session depot)) {
             watch.restart();
             trial.restart();
             return;
@@ -146,7 +151,8 @@ public final class NeighbourTree implements StreamTree {
                 .toList();
     }
 
-    private Phase review(ParentCandidate before, List<ParentCandidate> candidates) {
+    private Phase review(Child child, List<ParentCandidate> candidates) {
+        ParentCandidate before = child.parent();
         if (!(best(candidates, each -> each.session() == before.session()).orElse(null)
                 instanceof ParentCandidate parent)) {
             return leave(before.name() + " can no longer serve this train");
@@ -154,9 +160,11 @@ public final class NeighbourTree implements StreamTree {
         if (!parent.upstream().root().equals(before.upstream().root())) {
             watch.restart();
         }
-        return best(candidates, each -> each.isBetterThan(parent, env.name()))
+        boolean isLeftOver = parent.crowdsOut(env.name()) && env.nowMillis() - child.sinceMillis() >= CROWDED_MILLIS;
+        boolean streams = child.streams() || parent.hasTakenOn(env.name()) || isLeftOver;
+        return best(candidates, each -> each.isBetterThan(parent, env))
                 .map(this::follow)
-                .orElseGet(() -> new Child(parent));
+                .orElseGet(() -> new Child(parent, child.sinceMillis(), streams));
     }
 
     private Optional<ParentCandidate> best(List<ParentCandidate> candidates, Predicate<ParentCandidate> wanted) {
@@ -169,7 +177,7 @@ public final class NeighbourTree implements StreamTree {
         env.report(new ReplicaEvent.Following(parent.name(), reason));
         watch.restart();
         trial.restart();
-        return new Child(parent);
+        return new Child(parent, env.nowMillis(), false);
     }
 
     /** The wait varies, or two trains that had chosen each other could do so again and again. */

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Upstream;
@@ -54,6 +55,10 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
         return place.children().contains(child);
     }
 
+    boolean crowdsOut(String child) {
+        return place.children().size() == TreePlace.FAN_OUT && !hasTakenOn(child);
+    }
+
     /** Whether more than a live stream's worth is on its way down, to the root or on this link. */
     boolean hasDownloadAhead(long liveWrites) {
         return upstream.backlog() > 0 || session.inbound().missingWrites() > liveWrites;
@@ -76,20 +81,38 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
     }
 
     /**
-     * Whether a child of the other should move here. The first neighbour to answer is seldom the best parent, but depth
+     * Whether this train, a child of the other, should move here. The first neighbour to answer is seldom the best parent, but depth
      * matters only to a backlog. A fetcher's followers stay with it, however it ranks, whereas trees with no depot must
      * join up wherever they touch.
      */
-    boolean isBetterThan(ParentCandidate other, String child) {
+    boolean isBetterThan(ParentCandidate other, Environment env) {
         if (!upstream.root().equals(other.upstream.root())) {
             return !other.upstream.reachesDepot() && upstream.outranks(other.upstream);
         }
-        boolean isCrowdedOut = other.place.children().size() == TreePlace.FAN_OUT && !other.hasTakenOn(child);
-        boolean hasBacklog = upstream.reachesDepot() && upstream.backlog() > 0;
-        return place.hasRoom()
-                && (isCrowdedOut
-                        || (hasBacklog
-                                && upstream.path().size()
-                                        < other.upstream.path().size()));
+        return place.hasRoom() && (other.crowdsOut(env.name()) || isShortCutFrom(other) || hasOutrun(other, env));
+    }
+
+    /** A place may have come free because its parent is slow, so the train there must also be further on. */
+    private boolean isShortCutFrom(ParentCandidate other) {
+        return upstream.reachesDepot()
+                && upstream.backlog() > 0
+                && upstream.path().size() < other.upstream.path().size()
+                && leadWrites() > other.leadWrites();
+    }
+
+    /** If a child keeps up with its parent and is still seconds behind this train, it is the parent that is slow. */
+    private boolean hasOutrun(ParentCandidate other, Environment env) {
+        long nowMillis = env.nowMillis();
+        return isSecondsAhead(nowMillis)
+                && !other.isSecondsAhead(nowMillis)
+                && leadWrites() > other.leadWrites() + env.tuning().liveWrites();
+    }
+
+    private boolean isSecondsAhead(long nowMillis) {
+        return session.heard().deadlines().overdueWrite(nowMillis) != null;
+    }
+
+    private long leadWrites() {
+        return session.heard().missingFromMap();
     }
 }
