@@ -50,6 +50,8 @@ public final class Link implements Connection.Listener, Peer {
     /** Longer than two missed heartbeats. A link that is silent for this long is worked around before it is down. */
     public static final long UNANSWERED_MILLIS = 2_500;
 
+    private static final long LONG_FRAME_MILLIS = 1_000;
+
     /** Whoever keeps all of a replica's links. */
     public interface Owner {
         boolean isRestoring();
@@ -121,6 +123,10 @@ public final class Link implements Connection.Listener, Peer {
     private Phase phase = new AwaitingHello();
     private @Nullable String release;
     private long heardMillis;
+
+    /** When the first bytes since the last whole frame came. */
+    private long frameBegunMillis = Long.MAX_VALUE;
+
     private boolean answered;
     private boolean closed;
 
@@ -197,6 +203,11 @@ public final class Link implements Connection.Listener, Peer {
 
     public boolean isAnswering() {
         return silentMillis() < UNANSWERED_MILLIS;
+    }
+
+    /** A few large writes can fill a link for as long as a backlog of small ones, and hold up its heartbeats too. */
+    public boolean isInLongFrame() {
+        return frameBegunMillis <= heardMillis - LONG_FRAME_MILLIS;
     }
 
     public long heardMillis() {
@@ -311,6 +322,7 @@ public final class Link implements Connection.Listener, Peer {
         // After a pause of this process, what was buffered meanwhile must not make a dead link look alive.
         dropIfSilent();
         heardMillis = env.nowMillis();
+        frameBegunMillis = Math.min(frameBegunMillis, heardMillis);
         answered = true;
         env.counters().bytesReceived += count;
         if (phase instanceof Established up
@@ -323,6 +335,7 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public void onFrame(byte[] frame) {
+        frameBegunMillis = Long.MAX_VALUE;
         if (closed) {
             return;
         }

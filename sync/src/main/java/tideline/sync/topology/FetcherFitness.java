@@ -37,8 +37,9 @@ record FetcherFitness(Upstream asRoot, boolean canServe, boolean isDeepInSnapsho
         boolean takesSnapshot = inbound.method() == null
                 ? isYoung && missing > 0 && depot.heard().announcement().needsSnapshot()
                 : depot.isStreaming() && inbound.method() != CatchUpMethod.DELTA;
-        int backlog =
-                Long.SIZE - Long.numberOfLeadingZeros(missing / env.tuning().liveWrites());
+        boolean isKeptWaiting = depot.link().isInLongFrame() || inbound.queued() != null;
+        long backlogs = Math.max(missing / env.tuning().liveWrites(), isKeptWaiting ? 1 : 0);
+        int backlog = Long.SIZE - Long.numberOfLeadingZeros(backlogs);
         boolean uploading = depot.outbound().missingWrites() > env.tuning().liveWrites();
         return new FetcherFitness(
                 new Upstream(backlog, inbound.isTakingDelta(), uploading, self),

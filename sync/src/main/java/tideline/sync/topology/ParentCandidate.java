@@ -61,7 +61,9 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
 
     /** Whether more than a live stream's worth is on its way down, to the root or on this link. */
     boolean hasDownloadAhead(long liveWrites) {
-        return upstream.backlog() > 0 || session.inbound().missingWrites() > liveWrites;
+        return upstream.backlog() > 0
+                || session.inbound().missingWrites() > liveWrites
+                || session.link().isInLongFrame();
     }
 
     /** Likewise on its way up. */

@@ -6,11 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.simulator.scripted.Yard;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -114,6 +118,25 @@ class BusyYardTest extends Yard {
 
         assertTrue(slow.held().size() < 1_500, fleet::toString);
         assertTrue(trains.stream().allMatch(train -> train.held().size() == 2_000), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void followersWaitForALargeWriteThatTakesTheirFetcherSeconds() {
+        addDepot();
+        List<Machine> trains = addYard(4, "depot-1");
+        trains.forEach(train -> fleet.network().setRoute(depot, train, NetworkRoute.slow(2)));
+        byte[] noise = new byte[20_000];
+        fleet.random().nextBytes(noise);
+        save(
+                depot,
+                Op.PUT,
+                Merge.LATEST,
+                "photo",
+                Field.of("jpeg", '"' + HexFormat.of().formatHex(noise) + '"'));
+        trains.forEach(this::runUntilCaughtUp);
+
+        assertEquals(1, depot.status().sent().writes());
         finish();
     }
 
