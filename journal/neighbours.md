@@ -97,3 +97,26 @@ so staying current took 0.81 Mbit/s where a tenth of the full-size figure is 0.3
 Each trap of the design is a patch in `lab/planted`, 18 in all, and `bin/plant-bugs` caught 17 at `adbd182`. The one that it missed, in 1,000 random seeds, lets a train follow a neighbour whose log does not cover its gap.
 In those seeds it lost nothing and gave no wrong answer. `FetcherTest` does fail with it, on two of its three seeds for replacing a slow fetcher, so the patch now names that test.
 A case that asserts the rule itself would be better, and is not written.
+
+## A busy yard
+
+With 39 neighbours on full machines, [the worst train took 65 s](depot-link.md#the-yard). The logs showed a rush, an abandoned fetcher and trains held back by a slow one. A later attack added a fourth fault.
+`BusyYardTest` has a case for each, and we ran them with the mends taken out.
+
+| fault | cause | mend | without the mend |
+|---|---|---|---|
+| 25 orphans opened streams from one parent. | Asking for a stream was how a child made itself known. | It names its parent first, and asks once it is taken on. | All 12 of a crowd ask, against 4 at most. |
+| A busy fetcher's children left it. | Three seconds' wait on *any* stream counted as a hang, even on a child's upload. | An upload counts only if nothing else is logged either. | Its children leave in 3 seeds of 3. |
+| A slow train held back those below it. | Nothing compared a parent with the other neighbours. | A child that keeps up with its parent, and is still 4.5 s behind another train, moves. | Others are still behind in 2 seeds of 3. |
+| A few large writes broke up a yard. | A backlog was counted in writes, so followers gave up on a message that took over 3 s. | A message that takes over a second counts as a backlog. | The depot sends the write 4 times, against once. |
+
+None needed a new message. We settled the alternatives on paper.
+
+| option | why it lost |
+|---|---|
+| The parent refuses a fourth child. | A train that can reach only that parent would get nothing. The child knows whether it has anywhere else to go. |
+| A train that lags says that it has no room. | When a yard returns, all lag. Each level of the tree would wait for the one above to finish. |
+| A busy fetcher gets longer than 3 s. | Its children get nothing meanwhile, and must go on within 5 s. |
+| A child stays with a stalled parent while it still has a backlog to take from it. | It would go on offering that parent's path, so its orphaned siblings would join it and nobody would go to the depot. |
+
+So the second mend is only a part. We do not know which stream had stalled in that run. If it was the depot's, the children would leave again, though without the rush.
