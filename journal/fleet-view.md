@@ -85,7 +85,8 @@ By kind of message, in MB over all depots, for the 20 s in which trains lose the
 | C | 3.88 | 77.5 | 4.3 | 0.4 | 10.0 |
 | D | 2.78 | 40.1 | 4.3 | 0.3 | 4.9 |
 
-**With all the trains, the view is under 5% in every phase but the fleet's start. With one train to a depot it is over 5% in all of them.**
+**With all the trains, the view is under 5% while trains come and go. It is over 5% as the fleet starts, and was in one of two runs when a depot restarted. With one train to a depot it is over 5% throughout.**
+We have not found why that restart cost seven times as many bytes in A as in B.
 
 Most of the scaling is against the view. The other traffic is at most 1.3 Mbit/s for each depot, where a real one sends 87. The writes are the railway's smallest, on 100 records. And the storm's trains are out for at most 80 s,
 and not ten minutes, so they fetch little. Two things are in its favour. In A and B a train seldom has unsent writes, so its count seldom changes. And writes that are so sparse travel in small blocks, so each takes more bytes than a real one.
