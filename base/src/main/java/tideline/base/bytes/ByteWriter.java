@@ -93,6 +93,7 @@ public final class ByteWriter {
         return this;
     }
 
+    public int ensure(int n) { reserve(n); return size; }
     public int size() {
         return size;
     }
