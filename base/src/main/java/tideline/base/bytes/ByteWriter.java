@@ -93,7 +93,6 @@ public final class ByteWriter {
         return this;
     }
 
-    public int ensure(int n) { reserve(n); return size; }
     public int size() {
         return size;
     }

@@ -36,38 +36,14 @@ public final class BlockEntries {
         }
         long clock = decoded.clock(row);
         long tick = decoded.tick(row);
-        byte[] names = layout.names();
-        int at = out.ensure(64 + names.length + valuesSize);
-        byte[] to = out.buffer();
-        to[at] = (byte) layout.kind();
-        B.set(to, at + 1, decoded.stamp(row));
-        B.set(to, at + 9, clock);
-        at = var(to, at + 17, tick);
-        at = var(to, at, names.length);
-        at = var(to, at, valuesSize);
-        System.arraycopy(names, 0, to, at, names.length);
-        at += names.length;
-        byte[] text = decoded.text();
-        int from = decoded.valueOffset(row, 0);
+        RecordVersion.writeHead(layout.kind(), decoded.stamp(row), clock, tick, layout.names().length, valuesSize, out);
+        out.raw(layout.names());
         for (int field = 0; field < layout.fields(); field++) {
-            int length = decoded.valueLength(row, field);
-            at = var(to, at, length + 1);
-            if (length <= 16) {
-                W.set(to, at, (long) W.get(text, from));
-                W.set(to, at + 8, (long) W.get(text, from + 8));
-            } else {
-                System.arraycopy(text, from, to, at, length);
-            }
-            at += length;
-            from += length;
+            EntrySlice.write(decoded.text(), decoded.valueOffset(row, field), decoded.valueLength(row, field), out);
         }
-        out.truncate(at);
         Entries.appendTombstones(clock, tick, decoded.replaced(row), out);
     }
 
-    static final java.lang.invoke.VarHandle W = java.lang.invoke.MethodHandles.byteArrayViewVarHandle(long[].class, java.nio.ByteOrder.LITTLE_ENDIAN);
-    static final java.lang.invoke.VarHandle B = java.lang.invoke.MethodHandles.byteArrayViewVarHandle(long[].class, java.nio.ByteOrder.BIG_ENDIAN);
-    static int var(byte[] to, int at, long v) { while (v >= 128) { to[at++] = (byte) (v | 128); v >>>= 7; } to[at] = (byte) v; return at + 1; }
     /** 0 for the less common write that removes a field or has none. */
     private int valuesSize(int row, int fields) {
         int size = 0;

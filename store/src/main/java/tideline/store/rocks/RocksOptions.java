@@ -32,7 +32,7 @@ final class RocksOptions implements AutoCloseable {
                         .setBlockCache(cache)
                         .setFilterPolicy(filter))
                 .setOptimizeFiltersForHits(true)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION).setCompressionOptions(new org.rocksdb.CompressionOptions().setLevel(-Integer.getInteger("x.acc",1)))
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setLevel0FileNumCompactionTrigger(CompactionTuner.Threshold.STEADY.files())
                 .setMaxBytesForLevelBase(CompactionTuner.Threshold.STEADY.bytes())
                 .setTargetFileSizeBase(32 * MIB)

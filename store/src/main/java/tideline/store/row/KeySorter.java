@@ -8,9 +8,9 @@ import java.util.Arrays;
  * within each tie.
  */
 public final class KeySorter {
+    private static final int DIGIT_BYTES = 5;
     private static final int ROW_BITS = 21;
-    private static final int LENGTH_BITS = 5;
-    private static final int DIGIT_BITS = Long.SIZE - 1 - LENGTH_BITS - ROW_BITS;
+    private static final int LENGTH_BITS = 3;
     static final int MAX_ROWS = 1 << ROW_BITS;
 
     private final byte[] bytes;
@@ -52,8 +52,12 @@ public final class KeySorter {
     }
 
     private void sort(int from, int to, int knownEqual) {
-        Window window = windowFor(from, to, knownEqual);
-        pack(from, to, window);
+        int depth = commonPrefix(from, to, knownEqual);
+        for (int place = from; place < to; place++) {
+            int row = rowAt(place);
+            // Flipping the sign makes a signed sort unsigned.
+            places[place] = (digit(row, depth) << ROW_BITS | row) ^ Long.MIN_VALUE;
+        }
         Arrays.sort(places, from, to);
         int tieFrom = from;
         while (tieFrom < to) {
@@ -62,58 +66,35 @@ public final class KeySorter {
             while (tieTo < to && places[tieTo] >>> ROW_BITS == digit) {
                 tieTo++;
             }
-            if ((digit & ((1 << LENGTH_BITS) - 1)) <= window.size()) {
+            if ((digit & ((1 << LENGTH_BITS) - 1)) <= DIGIT_BYTES) {
                 Arrays.fill(hasKeyOfNext, tieFrom, tieTo - 1, true);
                 repeats += tieTo - 1 - tieFrom;
             } else if (tieTo - tieFrom > 1) {
-                sort(tieFrom, tieTo, window.depth() + window.size());
+                sort(tieFrom, tieTo, depth + DIGIT_BYTES);
             }
             tieFrom = tieTo;
         }
     }
 
-    private record Window(int depth, int size, long firstMask, long secondMask) {
-        static Window of(int depth, long firstDifferences, long secondDifferences) {
-            int size = 2 * Long.BYTES;
-            long first = firstDifferences;
-            long second = secondDifferences;
-            while (Long.bitCount(first) + Long.bitCount(second) > DIGIT_BITS) {
-                size--;
-                long dropped = 0xffL << (Byte.SIZE * (7 - size % Long.BYTES));
-                if (size < Long.BYTES) first &= ~dropped; else second &= ~dropped;
-            }
-            return new Window(depth, size, first, second);
-        }
-    }
-
-    private Window windowFor(int from, int to, int knownEqual) {
-        for (int depth = knownEqual; ; depth += 2 * Long.BYTES) {
+    private int commonPrefix(int from, int to, int knownEqual) {
+        for (int depth = knownEqual; ; depth += Long.BYTES) {
             long first = word(rowAt(from), depth);
-            long second = word(rowAt(from), depth + Long.BYTES);
-            long firstDifferences = 0;
-            long secondDifferences = 0;
+            long differences = 0;
             int shortest = Integer.MAX_VALUE;
             for (int place = from; place < to; place++) {
                 int row = rowAt(place);
-                firstDifferences |= word(row, depth) ^ first;
-                secondDifferences |= word(row, depth + Long.BYTES) ^ second;
+                differences |= word(row, depth) ^ first;
                 shortest = Math.min(shortest, starts[row + 1] - starts[row]);
             }
-            if ((firstDifferences | secondDifferences) != 0 || shortest <= depth + 2 * Long.BYTES) {
-                return Window.of(depth, firstDifferences, secondDifferences);
+            if (differences != 0 || shortest <= depth + Long.BYTES) {
+                return Math.min(shortest, depth + Long.numberOfLeadingZeros(differences) / Byte.SIZE);
             }
         }
     }
 
-    private void pack(int from, int to, Window window) {
-        int secondBits = Long.bitCount(window.secondMask());
-        for (int place = from; place < to; place++) {
-            int row = rowAt(place);
-            long digit = Long.compress(word(row, window.depth()), window.firstMask()) << secondBits
-                    | Long.compress(word(row, window.depth() + Long.BYTES), window.secondMask());
-            int length = Math.min(starts[row + 1] - starts[row] - window.depth(), window.size() + 1);
-            places[place] = (digit << LENGTH_BITS | length) << ROW_BITS | row;
-        }
+    private long digit(int row, int depth) {
+        long digit = word(row, depth) >>> (Long.SIZE - DIGIT_BYTES * Byte.SIZE);
+        return digit << LENGTH_BITS | Math.min(starts[row + 1] - starts[row] - depth, DIGIT_BYTES + 1);
     }
 
     private long word(int row, int depth) {

@@ -87,29 +87,10 @@ final class SortBuffer {
 
     private SortedRun gather(int count, int runBytes) {
         SortedRunWriter rows = new SortedRunWriter(count, runBytes);
-        for (int from = 0; from < 4 * count; from += 4 * BATCH) {
-            int until = Math.min(4 * count, from + 4 * BATCH);
-            fetch(from, until);
-            copy(from, until, rows);
-        }
-        return rows.toRun((long) keyStarts[size] + stateStarts[size]);
-    }
-    static final int BATCH = Integer.getInteger("batch", 64);
-    int fetched;
-    private void fetch(int from, int until) {
-        byte[] keyBytes = keys.buffer();
-        byte[] stateBytes = states.buffer();
-        int sum = 0;
-        for (int part = from; part < until; part += 4) {
-            int at = parts[part + 2], n = parts[part + 3];
-            sum += keyBytes[parts[part]] + keyBytes[parts[part] + parts[part+1]-1]+ stateBytes[at] + stateBytes[at + n / 2] + stateBytes[at + n - 1];
-        }
-        fetched = sum;
-    }
-    private void copy(int from, int until, SortedRunWriter rows) {
-        for (int part = from; part < until; part += 4) {
+        for (int part = 0; part < 4 * count; part += 4) {
             rows.startKey().raw(keys.buffer(), parts[part], parts[part + 1]);
             rows.startState().raw(states.buffer(), parts[part + 2], parts[part + 3]);
         }
+        return rows.toRun((long) keyStarts[size] + stateStarts[size]);
     }
 }

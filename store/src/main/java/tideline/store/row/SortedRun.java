@@ -24,7 +24,6 @@ public final class SortedRun {
     /** Larger runs are few, and building a filter for one would hold up the reader that it fell to. */
     private static final int MAX_FILTERED_ROWS = 100_000;
 
-    static final int AHEAD = Integer.getInteger("ahead", 32);
     private final byte[] bytes;
 
     private final int rowBytes;
@@ -142,19 +141,12 @@ public final class SortedRun {
 
     private RowCursor cursor(int fromRow, int untilRow) {
         return new RowCursor() {
-            private int row = fromRow; int fetchedUntil = fromRow; int fetched;
+            private int row = fromRow;
 
             @Override
             public boolean next() {
                 if (row >= untilRow) {
                     return false;
-                }
-                if (row == fetchedUntil) {
-                    fetchedUntil = Math.min(untilRow, row + AHEAD);
-                    int sum = bound(2 * fetchedUntil + 0) + bound(Math.min(2 * size, 2 * fetchedUntil + 16));
-                    for (int at = bound(2 * row), end = Math.min(rowBytes, at + AHEAD * 110); at < end; at += 64) sum += bytes[at];
-                    for (int i = fetchedUntil; i < Math.min(size, fetchedUntil + AHEAD); i += 8) sum += bound(2 * i);
-                    fetched = sum;
                 }
                 show(bytes, bound(2 * row), bound(2 * row + 1), bound(2 * row + 2));
                 row++;
