@@ -93,8 +93,12 @@ public final class SnapshotInstallation {
 
     /** The log's maps, with a snapshot that readers can see before the log has been raised to it. */
     public ClockMaps maps() {
-        ClockMap installed = isReadableButUnfinished() ? staged.map() : ClockMap.EMPTY;
         LogExtent extent = env.log().extent();
+        if (!isReadableButUnfinished()) {
+            // A join looks up every writer, on the loop, and each call for the status comes here.
+            return new ClockMaps(extent.newest(), extent.oldest());
+        }
+        ClockMap installed = staged.map();
         return new ClockMaps(
                 extent.newest().join(installed, env.lineage()), extent.oldest().join(installed, env.lineage()));
     }
