@@ -1,7 +1,7 @@
 # Looking for another quarter in the ten-minute catch-up
 
 **The problem.** A train on four cores should take 18 million writes 1.25 times as fast as it did at `0424b4a`. **We did not get there**, and kept none of the changes below.
-[Run alternately](benchmark-history.md#against-0424b4a), the medians are 6.57 s then and 6.82 s now, which is within the noise.
+[Run alternately](benchmark-history.md#against-0424b4a), the medians are 6.57 s then and 6.82 s now, which is within the noise. [A second attempt](#a-second-attempt) ended at 6.84 and 6.79.
 
 ## Where the time goes
 
@@ -55,6 +55,38 @@ And it would help only a gap that happens to fit, which the benchmark's does.
 
 **A sixth of the store's cost is the new JVM.** The benchmark starts its train a few seconds before the link returns. A real train that comes out of a tunnel has compiled some of this code already.
 A replica could decode a made-up backlog as it starts, but every replica would pay for that at every start, mainly to flatter the benchmark.
+
+## A second attempt
+
+The profile at `b3d8795` was the same: decoding 14%, making rows 7%, sorting 5%, copying and merging them 11%, merging runs 11%, building files 17%, the compilers 12%, TLS under 1%.
+We looked for work that need not be done, and found only work that could be put off until after `current`. So we asked whether several gains of a twentieth, each lost in the noise before, might add up.
+
+This time all the builds ran in **one** JVM, each in its own class loader, and took turns block by block on the same 2.4 million writes. The figure is the thread's CPU time to decode, fold and flush, against the unchanged store's 870 to 960 ns a write.
+The merged rows had the same checksum in every build. The driver was not committed. The changes are in `e141152`, but for the third, and the next commit removed them.
+
+| change | railway, two JVMs | `uuid_ids` |
+|---|---|---|
+| Fetching ahead, both in a fold's copy and in each run that a flush merges | 0.99 / 0.96 | 0.99 |
+| That, and sorting by only the bits that differ (`Long.compress`), which saves a pass | 1.00 / 0.98 | 0.99 |
+| Those, and every short copy by words | 0.97 / 1.00 | 1.03 |
+| Fetching ahead in a flush, and making a row with one check for room | 0.98 / 0.99 | |
+| Fetching ahead in a flush, and LZ4 at acceleration 3, for 29 bytes a write on disk in place of 27 | 0.95 / 0.98 | |
+| The same at acceleration 8, for 33 bytes | 0.98 / 0.99 | |
+
+**They do not add up.** We had reckoned on a fifth of the store's time, since the profile shows a copy waiting for memory. Fetching ahead only moved that wait into the loop that fetches.
+
+**Profiles in the JVM's start-up cache gain nothing**, even at their best. We trained a cache on the very blocks that were then folded and flushed, 14.4 million writes on two threads.
+Against a cache with no such training, in JVMs that ran at the same time, the process's CPU time was 0.94, 1.04, 1.06 and 1.01. Java 25 keeps profiles there, but no machine code, so the compilers still have their work to do.
+
+The final timing is `bench catch-up --no-digest`, in pairs of runs that alternated between the commits, with fresh seeds, on an otherwise idle 32-core machine. Our time limit cut off the first run of `0424b4a`.
+`9a0fbec` has only [the changes for the clients' sake](waiting-for-a-core.md), and was timed before it was rebased on unrelated commits.
+
+| 18 million writes, 4 cores | seconds to current, every run | median | the train's CPU seconds, median | the depot's |
+|---|---|---|---|---|
+| `0424b4a` | 7.97 / 8.16 / 7.33 / 6.01 / 6.27 / 7.09 / 6.47 / 6.84 / 6.60 | 6.84 | 25.9 | 8.5 |
+| `9a0fbec` | 7.32 / 8.05 / 6.86 / 6.23 / 6.11 / 6.71 / 7.66 / 7.58 / 6.72 / 6.07 | 6.79 | 26.2 | 10.2 |
+
+That is **1.01** times as fast, against 1.25. With 6 million writes, `free_text` took 4.65 s against the old commit's 4.50, and `nested` 3.59 against 3.69, once each. Our time limits cut off one or both runs of the other shapes.
 
 ## What is left
 

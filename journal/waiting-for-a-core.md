@@ -1,0 +1,59 @@
+# Waiting for a core
+
+**The problem.** This follows [an earlier look](client-latency.md) at the same clients. During a ten-minute catch-up on four cores, the train's own writes should have a p99 of 25 ms. It was 24 to 27 at `0424b4a` and 26 to 34 at `e36e6ad`, and we did not know what had changed it.
+It is now level with `0424b4a`, and **both miss the target in most runs**.
+
+## The p99 of one run says little
+
+A run has about 650 writes, so its p99 is its seventh worst, and two or three bad moments decide it. In the sitting below, `0424b4a` itself gave from 24 to 42 ms. So we did not bisect.
+We timed every call, every task of the loop and the commit lane, and every safepoint, in builds that were not committed, on a shared machine. With 12 million writes, and run alternately, the two commits could not be told apart:
+
+| a write, in ms | median | p90 | p97 |
+|---|---|---|---|
+| `0424b4a`, two runs | 8 / 7 | 19 / 18 | 26 / 27 |
+| `b3d8795`, two runs | 6 / 7 | 20 / 17 | 28 / 26 |
+
+We found one thing that the loop had gained. Since `cb77df6` each call for the status joined two maps of 2,400 heads to an empty one, which was 0.4% of the train's CPU, and the benchmark asks up to 50 times a second. That is gone,
+but it is too small to explain the difference that we had recorded, and **we have not shown what did**.
+
+## The tail is the wait for a core
+
+A slow write has no one long step. It wakes seven threads in a row: the socket's, its own, the loop, the commit lane, and back. By the kernel's count, those threads spent about as long waiting for a core as on one.
+The store's heavy work already has a low priority, but that only sets its share. A thread that wakes may still have to wait until another's turn ends, and a turn is 2.8 ms here.
+
+Whole runs of one build took from 12.8 to 19.3 CPU-seconds with different settings, mostly as the machine's load changed, and their tails followed that. So a script changed the threads' settings from outside every 150 ms, in random order, **within** a run.
+These are four runs of 24 million writes at `b3d8795`, with about 400 of the train's own writes for each setting, in ms:
+
+| setting | mean | p90 | p97 | verdict |
+|---|---|---|---|---|
+| as it was | 7.2 | 15 | 23 | |
+| heavy work only when a core is idle (`SCHED_IDLE`) | 4.8 | 8 | 16 | a busy host would starve the catch-up |
+| heavy work at nice 19, not 7 | 5.4 | 10 | 15 | likewise |
+| heavy work takes turns of 30 ms | 6.3 | 12 | 22 | too little |
+| so do the JIT compilers, at nice 7 | 6.0 | 12 | 21 | too little |
+| **a request's threads ask for turns of 0.3 ms** | 5.1 | 9 | 12 | chosen |
+
+Since Linux 6.12 a thread may choose the length of its turns, and one with shorter turns gets each sooner. Its share stays the same, so this needs no privilege and starves nobody.
+`serve` asks once, before it starts any thread, and the store's workers give it up (`TimeSlice`). We repeated the trial twice in that form, and the gain was smaller:
+
+| trial | writes for each | mean before | after | p97 before | after |
+|---|---|---|---|---|---|
+| four runs | about 480 | 6.3 | 5.5 | 17 | 16 |
+| six runs, while the machine was heavily loaded | about 1,100 | 14.0 | 10.6 | 60 | 47 |
+
+In the first of those, turns of 0.1, 0.7 and 1.5 ms gave means of 5.9, 5.9 and 5.6, so the length matters little.
+
+## The result
+
+`bench catch-up --no-digest`, in pairs of runs that alternated between the commits, with fresh seeds, on an otherwise idle 32-core machine. Our time limit cut off the first run of `0424b4a`.
+
+| the train's write p99, ms | every run | median | runs under 25 |
+|---|---|---|---|
+| `0424b4a` | 25.8 / 30.0 / 31.7 / 23.8 / 27.3 / 27.2 / 42.1 / 25.6 / 34.8 | **27.3** | 1 of 9 |
+| `9a0fbec` | 28.0 / 30.8 / 37.7 / 28.3 / 22.5 / 25.7 / 31.3 / 24.8 / 25.9 / 22.4 | **27.0** | 3 of 10 |
+
+The commit before the change was not in that sitting, so the evidence for the change itself is the trials above. We have not measured what shorter turns cost a replica whose cores are full of clients' requests.
+With 6 million writes, where the first cold second weighs more, single runs gave 36 ms against the old commit's 39 for `free_text`, 49 against 32 for `nested`, and 43 for `floats`.
+
+**What is left** is the collector's pauses, about five a second of 5 ms each, the fsync of a slice of backlog that a write may wait behind, and the seven wakings themselves.
+Not unloading classes shortened the two to four `Remark` pauses of a run from 6 to 11 ms to 1, in the one run that we tried. They are too few to move the p99, so that flag stays out.
