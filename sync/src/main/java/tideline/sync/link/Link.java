@@ -6,42 +6,29 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
-import tideline.clock.ClockMap;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
-import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
-import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Arrived;
-import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
-import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MembershipUpdate;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
 import tideline.sync.wire.Message.RunsRelease;
-import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
 
 /**
- * One connection, from its handshake to its end. Both ends say hello; the dialler, if it still wants the link, sends
- * its map; the other answers with its own; and each says what it holds of the other's. Then the link is up.
- *
- * <pre>
- * AwaitingHello -> Greeted -> AwaitingMap -> AwaitingCommon -> Established    (the end that dialled)
- * AwaitingHello -> Greeted ----------------> AwaitingCommon -> Established    (the end that accepted)
- * </pre>
- *
- * <p>It may close in any phase, and then stays in that one. Whatever a peer sends, the worst that it can cost is this link.
+ * One connection to a peer. Its messages go first to a {@link Handshake}, and once it is up to a {@link Handler}. It may
+ * close at any point. Whatever a peer sends, the worst that it can cost is this link.
  */
 public final class Link implements Connection.Listener, Peer {
     /** A peer may keep talking and never finish its handshake. */
@@ -65,9 +52,9 @@ public final class Link implements Connection.Listener, Peer {
         boolean makeRoomFor(Link accepted);
 
         /** Nothing may be sent until {@link #onUp}. */
-        Handler startSession(Link link, Handshake handshake);
+        Handler startSession(Link link, Handshake.Maps maps);
 
-        void onUp(Link link, Handshake handshake);
+        void onUp(Link link, Handshake.Maps maps);
 
         void onRefused(Link link);
 
@@ -90,26 +77,6 @@ public final class Link implements Connection.Listener, Peer {
         int followers();
     }
 
-    /** What the two ends told each other. */
-    public record Handshake(MapAnnouncement sent, MapAnnouncement received, CommonHeads common) {}
-
-    private sealed interface Phase {}
-
-    private record AwaitingHello() implements Phase {}
-
-    private sealed interface Known extends Phase {
-        Hello hello();
-    }
-
-    /** The dialler has yet to choose this connection, among those that have said hello. */
-    private record Greeted(Hello hello) implements Known {}
-
-    private record AwaitingMap(Hello hello, MapAnnouncement sent) implements Known {}
-
-    private record AwaitingCommon(Hello hello, MapAnnouncement sent, MapAnnouncement received) implements Known {}
-
-    private record Established(Hello hello, Handler handler) implements Known {}
-
     private final Environment env;
     private final Owner owner;
     private final @Nullable String address;
@@ -118,9 +85,13 @@ public final class Link implements Connection.Listener, Peer {
     private final PayloadResumption resumption;
     private final ArrivalReports arrivals;
     private final MembershipExchange membership;
+    private final Handshake handshake;
     private final long openedMillis;
     private final Connection connection;
-    private Phase phase = new AwaitingHello();
+
+    /** Null until the link is up. */
+    private @Nullable Handler handler;
+
     private @Nullable String release;
     private long heardMillis;
 
@@ -150,6 +121,13 @@ public final class Link implements Connection.Listener, Peer {
         resumption = new PayloadResumption(env, prefixes, this, codec);
         arrivals = new ArrivalReports(env, this);
         membership = new MembershipExchange(fleet, this, address);
+        handshake = new Handshake(
+                env,
+                this,
+                codec,
+                membership,
+                owner::isRestoring,
+                address == null ? () -> owner.makeRoomFor(this) : null);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
         connection = connect.apply(this);
@@ -157,16 +135,12 @@ public final class Link implements Connection.Listener, Peer {
 
     /** @param instance random at each start of this replica */
     public void sayHello(long instance) {
-        ReplicaSettings settings = env.settings();
-        send(new Hello(settings.linkVersion(), settings.name(), settings.role(), instance, membership.told()));
+        handshake.sayHello(instance);
     }
 
     /** The dialler's choice of this connection. */
     public void proceed() {
-        if (!(phase instanceof Greeted(var hello))) {
-            throw new IllegalStateException("a link cannot proceed from " + phase);
-        }
-        phase = new AwaitingMap(hello, sendFirstMap(false));
+        handshake.proceed();
     }
 
     public @Nullable String address() {
@@ -174,7 +148,7 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     public @Nullable Hello hello() {
-        return phase instanceof Known known ? known.hello() : null;
+        return handshake.hello();
     }
 
     /** See {@link Hello#instance}. */
@@ -189,11 +163,11 @@ public final class Link implements Connection.Listener, Peer {
 
     /** Whether this end has sent its map, so that the link is up or is about to be. */
     public boolean hasProceeded() {
-        return !(phase instanceof AwaitingHello || phase instanceof Greeted);
+        return handshake.hasProceeded();
     }
 
     public boolean hasBeenUp() {
-        return phase instanceof Established;
+        return handler != null;
     }
 
     /** Whether anything at all has come back, which on a black-holed route nothing does. */
@@ -259,7 +233,7 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public int followers() {
-        return phase instanceof Established up ? up.handler().followers() : 0;
+        return handler == null ? 0 : handler.followers();
     }
 
     @Override
@@ -325,11 +299,8 @@ public final class Link implements Connection.Listener, Peer {
         frameBegunMillis = Math.min(frameBegunMillis, heardMillis);
         answered = true;
         env.counters().bytesReceived += count;
-        if (phase instanceof Established up
-                && !closed
-                && role() == Role.DEPOT
-                && up.handler().isTakingBacklog()) {
-            arrivals.onBytes(count, up.handler().isBusy());
+        if (handler != null && !closed && role() == Role.DEPOT && handler.isTakingBacklog()) {
+            arrivals.onBytes(count, handler.isBusy());
         }
     }
 
@@ -352,8 +323,8 @@ public final class Link implements Connection.Listener, Peer {
 
     @Override
     public void onWritable() {
-        if (phase instanceof Established up && !closed) {
-            up.handler().onWritable();
+        if (handler != null && !closed) {
+            handler.onWritable();
         }
     }
 
@@ -367,76 +338,37 @@ public final class Link implements Connection.Listener, Peer {
             onRefused("it says: " + refusal.printable());
             return;
         }
-        switch (phase) {
-            case AwaitingHello _ -> greet(expect(Hello.class, message));
-            case Greeted _
-            when message instanceof WaitWanted || message instanceof WaitQuoted -> owner.onEnquiry(this, message);
-            case Greeted(var hello) -> accept(hello, expect(MapAnnouncement.class, message));
-            case AwaitingMap(var hello, var sent) -> {
-                MapAnnouncement theirs = expect(MapAnnouncement.class, message);
-                if (join(hello.membership())) {
-                    answer(new AwaitingCommon(hello, sent, theirs));
-                }
-            }
-            case AwaitingCommon awaiting -> establish(awaiting, expect(CommonHeads.class, message));
-            case Established up -> deliver(message, up.handler());
+        if (handler != null) {
+            deliver(message, handler);
+            return;
+        }
+        switch (handshake.on(message, connection.provenName())) {
+            case Handshake.Nothing _ -> {}
+            case Handshake.Introduced _ -> owner.onGreeted(this);
+            case Handshake.Enquiry _ -> owner.onEnquiry(this, message);
+            case Handshake.Refused(var reason) -> refuse(reason);
+            case Handshake.Redundant _ -> drop("there is a link already");
+            case Handshake.Maps maps -> establish(maps);
         }
     }
 
-    private void greet(Hello peer) {
-        phase = new Greeted(peer);
-        codec.agreeOn(Math.min(peer.version(), env.settings().linkVersion()));
-        String proven = connection.provenName();
-        if (proven != null && !proven.equals(peer.name())) {
-            refuse("the name %s comes with a certificate for %s".formatted(peer.name(), proven));
-        } else if (isNeighbour && (peer.role() != Role.TRAIN || !canTake(TreePlace.class))) {
-            refuse("a neighbour must be a train of a release that has neighbours");
-        } else if (!isNeighbour && peer.role() == Role.TRAIN && !env.isDepot()) {
-            refuse("trains link only with depots, and with those that are given as --neighbour");
-        } else if (peer.name().equals(env.name()) || admit(peer.membership())) {
-            owner.onGreeted(this);
-        }
-    }
-
-    private void accept(Hello hello, MapAnnouncement theirs) {
-        MalformedException.unless(address == null, "handshake out of order");
-        if (!owner.makeRoomFor(this)) {
-            drop("there is a link already");
-        } else if (join(hello.membership())) {
-            boolean needsSnapshot = env.isBelowCutoff(env.causalContext(theirs.newest()));
-            answer(new AwaitingCommon(hello, sendFirstMap(needsSnapshot), theirs));
-        }
-    }
-
-    private MapAnnouncement sendFirstMap(boolean peerNeedsSnapshot) {
-        var map = new MapAnnouncement(env.newest(), owner.isRestoring(), true, peerNeedsSnapshot);
-        send(map);
-        return map;
-    }
-
-    private void answer(AwaitingCommon next) {
-        phase = next;
-        ClockMap newest = env.newest();
-        ClockMap heads = next.received().newest().headsIn(env.causalContext(newest));
-        send(new CommonHeads(heads, newest.writtenBy(name(), env.lineage())));
-    }
-
-    private void establish(AwaitingCommon awaiting, CommonHeads common) {
-        var handshake = new Handshake(awaiting.sent(), awaiting.received(), common);
-        phase = new Established(awaiting.hello(), owner.startSession(this, handshake));
+    private void establish(Handshake.Maps maps) {
+        handler = owner.startSession(this, maps);
         tellMembership();
         if (role() == Role.DEPOT && canTake(RunsRelease.class)) {
             send(new RunsRelease(ReleaseVersion.CURRENT));
         }
         resumption.onLinkUp();
-        owner.onUp(this, handshake);
+        owner.onUp(this, maps);
     }
 
     /** A few messages are about the connection itself. */
     private void deliver(Message message, Handler handler) {
         switch (message) {
             case MembershipUpdate(var theirs) -> {
-                join(theirs);
+                if (!membership.join(theirs, connection.provenName() != null)) {
+                    refuse(membership.whyRefused(env.name()));
+                }
                 env.changed();
             }
             case RunsRelease(var version) -> release = version;
@@ -447,33 +379,9 @@ public final class Link implements Connection.Listener, Peer {
         }
     }
 
-    /** Pools what the two know of their fleet, or else ends the link. */
-    private boolean join(Membership theirs) {
-        boolean admitted = admit(theirs);
-        if (admitted) {
-            membership.join(theirs);
-        }
-        return admitted;
-    }
-
-    private boolean admit(Membership theirs) {
-        boolean admitted = membership.admits(theirs, connection.provenName() != null);
-        if (!admitted) {
-            String problem = isNeighbour ? "are not known to be of one fleet" : "belong to different fleets";
-            refuse("%s and %s %s".formatted(name(), env.name(), problem));
-        }
-        return admitted;
-    }
-
     private void onRefused(String reason) {
-        env.report(new ReplicaEvent.Refused(
-                phase instanceof Known ? name() : Objects.toString(address, "a caller"), reason));
+        env.report(new ReplicaEvent.Refused(hello() != null ? name() : Objects.toString(address, "a caller"), reason));
         owner.onRefused(this);
         drop(reason);
-    }
-
-    private static <T extends Message> T expect(Class<T> kind, Message message) {
-        MalformedException.unless(kind.isInstance(message), "handshake out of order");
-        return kind.cast(message);
     }
 }

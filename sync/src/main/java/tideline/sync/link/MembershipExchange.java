@@ -46,14 +46,20 @@ final class MembershipExchange {
         return fleet.admits(theirs, hasCertificate);
     }
 
-    /** Pools what the two know of their fleet, unless they are neighbours. */
-    void join(Membership theirs) {
-        if (peer.isNeighbour()) {
-            return;
+    /** Pools what the two know of their fleet, unless they are neighbours. False if the peer is not admitted. */
+    boolean join(Membership theirs, boolean hasCertificate) {
+        boolean admitted = admits(theirs, hasCertificate);
+        if (admitted && !peer.isNeighbour()) {
+            fleet.join(theirs, peer.role());
+            if (address != null) {
+                fleet.remember(new Contact(address, peer.name()));
+            }
         }
-        fleet.join(theirs, peer.role());
-        if (address != null) {
-            fleet.remember(new Contact(address, peer.name()));
-        }
+        return admitted;
+    }
+
+    String whyRefused(String ownName) {
+        String problem = peer.isNeighbour() ? "are not known to be of one fleet" : "belong to different fleets";
+        return "%s and %s %s".formatted(peer.name(), ownName, problem);
     }
 }

@@ -69,6 +69,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     private final Applier applier;
     private final RevocationExchange revocations;
     private final PeerAnnouncements heard;
+    private final OwnAnnouncements told;
     private final Inbound inbound;
     private final Outbound outbound;
     private final ReclaimExchange reclaiming;
@@ -79,18 +80,8 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     /** Whether this end wants the streams. */
     private boolean wanted;
 
-    private @Nullable PeerStatus statusSent;
-    private long heartbeatSentMillis;
-    private MapAnnouncement mapSent;
-    private long mapSentMillis;
-
     /** The count of {@link Confirmations#salvagings} when the peer's map was last held against them. */
     private long salvagingsSeen;
-
-    /** The log's end in the last heartbeat, and in the last before a map. A follower needs a map after each new one. */
-    private long positionSent = -1;
-
-    private long positionBeforeMap = -1;
 
     Session(
             Environment env,
@@ -115,8 +106,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         reclaiming = new ReclaimExchange(env, reclaimer, link);
         neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
-        mapSent = sent;
-        mapSentMillis = env.nowMillis();
+        told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
         if (isOwnDepot()) {
             confirmations.keepOnly(heldByPeer());
         }
@@ -130,6 +120,10 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     @Override
     public PeerAnnouncements heard() {
         return heard;
+    }
+
+    public OwnAnnouncements told() {
+        return told;
     }
 
     public Inbound inbound() {
@@ -202,8 +196,8 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
             case HeldByDepots held -> neighbouring.on(held);
             case ReclaimedMap reclaimed -> {
                 reclaiming.on(reclaimed);
-                if (!knowsMap()) {
-                    sendMap(false);
+                if (!told.isMapCurrent()) {
+                    told.sendMap(false);
                 }
             }
             case Comparison comparison -> owner.onComparison(link, comparison);
@@ -270,7 +264,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         outbound.pump();
         if (outdatedPeer != null && outdatedPeer.isDue(env)) {
             // The map tells the peer that its writes are safe.
-            sendMap(true);
+            told.sendMap(true);
             link.refuse(outdatedPeer.reason());
         }
     }
@@ -281,21 +275,11 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         PeerStatus status =
                 new PeerStatus(report.state(), report.cutOff(), wanted, lags, report.newFleetRadius(), root);
 
-        long nowMillis = env.nowMillis();
-        if (statusSent == null
-                || isNews(statusSent, status)
-                || nowMillis - heartbeatSentMillis >= Heartbeat.INTERVAL_MILLIS) {
-            statusSent = status;
-            heartbeatSentMillis = nowMillis;
-            long logEnd = env.log().extent().end();
-            long unsent = confirmations.unsentWrites();
-            link.send(new Heartbeat(nowMillis, heard.echoMillis(), env.loop().wallMillis(), logEnd, unsent, status));
-            outbound.announce(logEnd);
-            positionSent = logEnd;
+        if (told.isHeartbeatDue(status)) {
+            told.sendHeartbeat(status, confirmations.unsentWrites());
         }
-        if (isFollower() && positionBeforeMap != positionSent) {
-            // With no stream, only a map can say what that position stands for.
-            sendMap(false);
+        if (isFollower()) {
+            told.sendMapIfPositionMoved();
         }
     }
 
@@ -304,26 +288,9 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         return Math.max(inbound.missingWrites(), outbound.missingWrites());
     }
 
-    public long mapSentMillis() {
-        return mapSentMillis;
-    }
-
-    /** A depot that was last told that it could have a delta would wait for one for ever, and take no snapshot. */
-    public boolean knowsMap() {
-        return mapSent.newest().equals(env.newest()) && mapSent.needsSnapshot() == needsSnapshot();
-    }
-
     /** Whether each end's log covers the other's gap, by the maps that they last exchanged. */
     public boolean allowsDeltas() {
-        return !mapSent.needsSnapshot() && !heard.announcement().needsSnapshot();
-    }
-
-    public void sendMap(boolean urgent) {
-        mapSent = new MapAnnouncement(env.newest(), owner.isRestoring(), urgent, needsSnapshot());
-        mapSentMillis = env.nowMillis();
-        positionBeforeMap = positionSent;
-        link.send(mapSent);
-        outbound.noteMapSent();
+        return !told.map().needsSnapshot() && !heard.announcement().needsSnapshot();
     }
 
     /** Returns how many writes the peer was still to be sent. */
@@ -396,10 +363,6 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         return !env.isDepot() && isDepot() && link.address() != null;
     }
 
-    private boolean needsSnapshot() {
-        return env.isBelowCutoff(heldByPeer());
-    }
-
     private void notePeerHolds(MapAnnouncement announcement) {
         outbound.notePeerHolds(announcement.newest());
         CausalContext held = heldByPeer();
@@ -408,17 +371,5 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         if (isDepot()) {
             confirmations.noteHeldByDepot(held);
         }
-    }
-
-    /** A lag's witness changes all the time, and is worth no heartbeat of its own. */
-    private static boolean isNews(PeerStatus before, PeerStatus now) {
-        return before.state() != now.state()
-                || before.wantsStream() != now.wantsStream()
-                || before.newFleetRadius() != now.newFleetRadius()
-                || !hopsOf(before).equals(hopsOf(now));
-    }
-
-    private static List<Integer> hopsOf(PeerStatus status) {
-        return status.lags().stream().map(UpstreamLag::hops).toList();
     }
 }

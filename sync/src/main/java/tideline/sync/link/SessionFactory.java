@@ -41,15 +41,15 @@ public final class SessionFactory {
         logged = new TrackedMap(env.lineage(), env::newest);
     }
 
-    public Session start(Link link, Link.Handshake handshake, Session.Owner owner) {
+    public Session start(Link link, Handshake.Maps maps, Session.Owner owner) {
         return new Session(
                 env,
                 owner,
                 link,
-                handshake.sent(),
-                new PeerAnnouncements(env, link.role(), handshake.received(), logged, readable, applier),
+                maps.sent(),
+                new PeerAnnouncements(env, link.role(), maps.received(), logged, readable, applier),
                 listener -> inbounds.apply(link, listener),
-                outbounds.apply(link, handshake.common()),
+                outbounds.apply(link, maps.common()),
                 confirmations,
                 applier,
                 reclaimer);

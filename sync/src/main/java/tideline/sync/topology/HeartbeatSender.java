@@ -31,7 +31,7 @@ final class HeartbeatSender {
     void announce(List<Session> sessions, int root) {
         if (toldRestoring != stateTracker.isRestoring()) {
             toldRestoring = stateTracker.isRestoring();
-            sessions.forEach(session -> session.sendMap(true));
+            sessions.forEach(session -> session.told().sendMap(true));
         }
         List<Owed> owed = env.isDepot() ? owed(sessions) : List.of();
         ReplicaStateTracker.Report report = stateTracker.report();
@@ -44,16 +44,16 @@ final class HeartbeatSender {
     void exchangeMaps(List<Session> sessions) {
         long dueMillis = env.nowMillis() - MAP_INTERVAL_MILLIS;
         List<Session> due = sessions.stream()
-                .filter(session -> session.mapSentMillis() <= dueMillis)
-                .sorted(Comparator.comparingLong(Session::mapSentMillis))
+                .filter(session -> session.told().mapMillis() <= dueMillis)
+                .sorted(Comparator.comparingLong(session -> session.told().mapMillis()))
                 .toList();
         int standbyMaps = 0;
         for (Session session : due) {
             boolean wanted = session.isStreaming()
                     ? needsMapsBesideStream(session, sessions)
                     : standbyMaps < STANDBY_MAPS_A_TICK && !session.isFollower() && !session.isJudgedAsStreaming();
-            if (wanted && !session.knowsMap()) {
-                session.sendMap(false);
+            if (wanted && !session.told().isMapCurrent()) {
+                session.told().sendMap(false);
                 standbyMaps += session.isStreaming() ? 0 : 1;
             }
         }

@@ -11,6 +11,7 @@ import tideline.log.LogExtent;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
+import tideline.sync.link.Handshake;
 import tideline.sync.link.Link;
 import tideline.sync.link.PayloadPrefixes;
 import tideline.sync.link.Session;
@@ -218,7 +219,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             session.outbound().suspend(false);
             if (installed) {
                 // The log's end has not moved, so only a map can tell the peers how much more there is here now.
-                session.sendMap(true);
+                session.told().sendMap(true);
             }
         }
     }
@@ -254,27 +255,27 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
-    public Session startSession(Link link, Link.Handshake handshake) {
-        Session session = sessionFactory.start(link, handshake, this);
+    public Session startSession(Link link, Handshake.Maps maps) {
+        Session session = sessionFactory.start(link, maps, this);
         snapshotAcceptance.onLinkUp(table.sessions());
         table.add(session);
         return session;
     }
 
     @Override
-    public void onUp(Link link, Link.Handshake handshake) {
+    public void onUp(Link link, Handshake.Maps maps) {
         Session session = table.sessionOf(link);
         env.report(new ReplicaEvent.LinkUp(link.name(), link.role(), link.version()));
         fleetTracker().ifPresent(tracker -> tracker.onUp(session));
         noteIfDepot(link);
         depotSwitch.onUp(session);
-        if (!env.causalContext(env.newest()).covers(handshake.common().yours())) {
+        if (!env.causalContext(env.newest()).covers(maps.common().yours())) {
             stateTracker.onOldDisk(link.name(), dialler);
         }
         // The map that opened the link may have been overtaken by a snapshot, or by the end of restoring.
-        MapAnnouncement sent = handshake.sent();
+        MapAnnouncement sent = maps.sent();
         if (sent.restoring() != isRestoring() || env.isBelowCutoff(env.causalContext(sent.newest()))) {
-            session.sendMap(true);
+            session.told().sendMap(true);
         }
         reconsider();
     }
