@@ -23,11 +23,6 @@ public final class Writer {
         return workload.bodies().edit(nextAction(), random, wallMillis);
     }
 
-    /** Appends the next edit as a line of a batch. */
-    public void appendLine(ByteArrayOutputStream out, long wallMillis) {
-        Ndjson.appendLine(out, next(wallMillis));
-    }
-
     CrewAction nextAction() {
         Kind kind = Kind.draw(random);
         boolean popular = random.nextBoolean();

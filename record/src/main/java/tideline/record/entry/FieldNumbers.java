@@ -23,9 +23,7 @@ public final class FieldNumbers {
     private final int[][] recentNumbers = new int[RECENT_LISTS][];
     private int nextRecent;
 
-    int size() {
-        return names.size();
-    }
+    
 
     public EntrySlice name(int number) {
         return names.get(number);

@@ -82,10 +82,7 @@ public final class SharedLink {
         return inward;
     }
 
-    /** In both directions. */
-    long carriedBytes() {
-        return outward.carriedBytes() + inward.carriedBytes();
-    }
+    
 
     /** Null if both machines are on the same side. */
     @Nullable

@@ -13,8 +13,4 @@ import tideline.store.api.Store;
  * @param disk for the replica's own few files; it may be the log's
  * @param salvage earlier logs that were set aside after damage, oldest first
  */
-public record Storage(Disk disk, Lineage lineage, Log log, Store store, List<SalvagedLog> salvage) {
-    public Storage(Disk disk, Lineage lineage, Log log, Store store) {
-        this(disk, lineage, log, store, List.of());
-    }
-}
+public record Storage(Disk disk, Lineage lineage, Log log, Store store, List<SalvagedLog> salvage) {}

@@ -23,18 +23,6 @@ public record SyncTuning(
         long scrubBytesPerSecond) {
     public static final SyncTuning DEFAULT = new SyncTuning(100_000, 1 << 20, 256 << 10, 0, 8, 4, 45_000, 2 << 20);
 
-    public SyncTuning withLongestDelta(long millis) {
-        return new SyncTuning(
-                liveWrites,
-                readBytes,
-                minWindowBytes,
-                uplinkBytesPerSecond,
-                exactStreams,
-                fanOut,
-                millis,
-                scrubBytesPerSecond);
-    }
-
     public SyncTuning withUplink(long bytesPerSecond) {
         return new SyncTuning(
                 liveWrites,

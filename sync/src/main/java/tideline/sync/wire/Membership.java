@@ -17,7 +17,7 @@ import tideline.base.bytes.MalformedException;
  */
 public record Membership(Stage stage, @Nullable String name, List<Long> depots) {
     public static final int MOST_DEPOTS = 1_000;
-    public static final Membership NONE = new Membership(Stage.NEW, null, List.of());
+    
 
     public enum Stage {
         /** On an empty disk, and yet to meet a fleet or found one. */

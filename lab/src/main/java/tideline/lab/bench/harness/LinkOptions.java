@@ -12,14 +12,6 @@ public final class LinkOptions {
     @Option(names = "--round-trip", description = "Each link's round trip, in milliseconds.")
     private int roundTripMillis;
 
-    public LinkOptions() {}
-
-    /** With other defaults. */
-    LinkOptions(double megabitsPerSecond, int roundTripMillis) {
-        this.megabitsPerSecond = megabitsPerSecond;
-        this.roundTripMillis = roundTripMillis;
-    }
-
     public LinkShape shape() {
         return new LinkShape(megabitsPerSecond, roundTripMillis);
     }
