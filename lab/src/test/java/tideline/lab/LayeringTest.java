@@ -74,6 +74,17 @@ class LayeringTest {
         assertEquals(List.of(), repeated);
     }
 
+    /** These three gather a record's entries from where they lie. Everyone else is handed a {@code StoredRecord}. */
+    @ArchTest
+    static final ArchRule largeRecordsStayBehindTheirInterface = noClasses()
+            .that()
+            .resideOutsideOfPackages("tideline.record..", "tideline.simulator..", "tideline.lab..")
+            .and()
+            .haveNameNotMatching(".*\\.(OperandList|BlobCompactor|MergeOperator)\\b.*")
+            .should()
+            .dependOnClassesThat()
+            .resideInAPackage("tideline.record.large..");
+
     @ArchTest
     static final ArchRule onlyTheBudgetDividesTheHeap = noClasses()
             .that()

@@ -76,7 +76,12 @@ class SecurityTest {
     @Test
     void aCertificateIsGoodForItsOwnNameOnly() throws Exception {
         var credentials = new Credentials(issue(fleet, "train-1"), "train-1");
-        var hello = new Message.Hello(ProtocolVersions.NEWEST, "train-2", Role.TRAIN, 1, new Membership(Membership.Stage.NEW, null, List.of()));
+        var hello = new Message.Hello(
+                ProtocolVersions.NEWEST,
+                "train-2",
+                Role.TRAIN,
+                1,
+                new Membership(Membership.Stage.NEW, null, List.of()));
         var codec = new Codec();
         var refusal = new CompletableFuture<String>();
         var loop = new ThreadedLoop(refusal::completeExceptionally);

@@ -1,6 +1,5 @@
 package tideline.lab.workload;
 
-import java.io.ByteArrayOutputStream;
 import java.util.random.RandomGenerator;
 import tideline.lab.workload.CrewAction.Kind;
 import tideline.record.Edit;

@@ -79,7 +79,7 @@ final class ConflictIndexer implements Indexer {
     private record ConflictRowMaker(LevelsEdit edit, SegmentBuilder out) implements RowMaker {
         @Override
         public void addRecord(RowCursor record) {
-            boolean mayConflict = record.large() != null
+            boolean mayConflict = !record.isInline()
                     || VersionStamps.of(record.bytes(), record.stateFrom(), record.stateSize())
                             .mayConflict();
             if (mayConflict

@@ -10,7 +10,6 @@ import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentBuilder;
-import tideline.record.large.LargeRecord;
 import tideline.record.subset.FieldSubset;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;
@@ -129,12 +128,12 @@ final class FieldIndexer implements Indexer {
         /** Starts the row with a cursor's entries, unless they are too many. */
         private boolean take(RowCursor source, @Nullable CachedCausalContext known) {
             row.clear();
-            if (!(source.large() instanceof LargeRecord large)) {
+            if (source.isInline()) {
                 row.state().addEntries(source.bytes(), source.stateFrom(), source.stateSize(), known);
                 return true;
             }
             ByteWriter sifted = new ByteWriter();
-            boolean fits = fields.appendEntries(large, MAX_SIFTED_BYTES, sifted);
+            boolean fits = fields.appendEntries(source.state(), MAX_SIFTED_BYTES, sifted);
             row.state().addEntries(sifted.buffer(), 0, fits ? sifted.size() : 0, known);
             return fits;
         }

@@ -16,7 +16,7 @@ import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentFolder;
 import tideline.query.segment.SegmentLevels;
-import tideline.record.large.LargeRecord;
+import tideline.record.entry.StoredRecord;
 import tideline.store.api.View;
 import tideline.store.row.KeyRange;
 import tideline.store.row.MergedCursor;
@@ -251,7 +251,7 @@ final class SecondaryIndex {
                     runs.stream()
                             .map(run -> run.cursor(part.from(), part.until()))
                             .toList(),
-                    LargeRecord.THRESHOLD_BYTES);
+                    StoredRecord.LARGE_BYTES);
             while (rows.next()) {
                 maker.addChange(rows, oldRows, known);
                 if (staged instanceof StagedIndex snapshot) {

@@ -23,8 +23,6 @@ public final class FieldNumbers {
     private final int[][] recentNumbers = new int[RECENT_LISTS][];
     private int nextRecent;
 
-    
-
     public EntrySlice name(int number) {
         return names.get(number);
     }

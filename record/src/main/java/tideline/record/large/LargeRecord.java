@@ -2,9 +2,9 @@ package tideline.record.large;
 
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
-import tideline.base.budget.Thresholds;
 import tideline.clock.CachedCausalContext;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -19,9 +19,6 @@ import tideline.record.entry.Tombstone;
  * and only while its sources can be read.
  */
 public final class LargeRecord implements StoredRecord {
-    /** Merging entries on the heap takes up to twenty times their size, so any more than this make a large record. */
-    public static final int THRESHOLD_BYTES = Thresholds.of(512 << 10, 600);
-
     /** A few dozen threads may each have a window. */
     private static final long WINDOW_BYTES = Math.clamp(HeapShare.RUNS.bytes() / 64, 1 << 20, 64 << 20);
 
@@ -38,12 +35,7 @@ public final class LargeRecord implements StoredRecord {
     }
 
     public LargeRecord(List<EntrySource> sources, long windowBytes) {
-        this(sources, windowBytes, () -> windowBytes);
-    }
-
-    /** @param wideWindowBytes is asked once a window has proved too small, and may wait for memory. None is held then. */
-    public LargeRecord(List<EntrySource> sources, long windowBytes, LongSupplier wideWindowBytes) {
-        this(List.copyOf(sources), null, windowBytes, wideWindowBytes);
+        this(List.copyOf(sources), null, windowBytes, () -> windowBytes);
     }
 
     private LargeRecord(
@@ -67,7 +59,7 @@ public final class LargeRecord implements StoredRecord {
         return record instanceof LargeRecord large ? large : new LargeRecord(record.sources());
     }
 
-    /** Of the entries, garbage included. */
+    @Override
     public long sizeBytes() {
         return sources.stream().mapToLong(EntrySource::sizeBytes).sum();
     }
@@ -115,14 +107,19 @@ public final class LargeRecord implements StoredRecord {
         return bytes;
     }
 
-    /** In a few passes, which leave garbage only in a record of very many fields. */
+    @Override
     public StreamedReduction reduceQuickly() {
         return new StreamedReduction(this, QUICK_PASSES, null);
     }
 
-    /** As {@link #reduceQuickly}, for the part that a replica needs if it already holds some writes. */
+    @Override
     public StreamedReduction reduceLacking(CachedCausalContext held) {
         return new LargeRecord(sources, held, windowBytes, wideWindowBytes).reduceQuickly();
+    }
+
+    @Override
+    public LargeRecord readWithin(UnaryOperator<EntrySource> watch, long windowBytes, LongSupplier wideWindowBytes) {
+        return new LargeRecord(sources.stream().map(watch).toList(), leftOut, windowBytes, wideWindowBytes);
     }
 
     public EntryStream entries() {

@@ -7,13 +7,14 @@ import tideline.clock.CachedCausalContext;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordEntry;
 import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Reduction;
 import tideline.record.entry.Tombstone;
 
 /**
  * A {@link LargeRecord}'s entries less their garbage, a few at a time. One {@link SortedFieldScan} marks the garbage, and a
  * last pass copies what is left, so each write's cells stay together in one version.
  */
-public final class StreamedReduction {
+public final class StreamedReduction implements Reduction {
     /** Whoever takes the entries makes a few objects of each cell, however short. */
     private static final int LEAST_CELL_BYTES = 128;
 
@@ -47,7 +48,7 @@ public final class StreamedReduction {
         this.recordTombstones = record.tombstones().tombstones().iterator();
     }
 
-    /** Appends the next entries, until they come to some bytes or end. False if there were none. */
+    @Override
     public boolean appendSome(int wantedBytes, ByteWriter out) {
         int from = out.size();
         long cells = 0;
@@ -64,13 +65,6 @@ public final class StreamedReduction {
             }
         }
         return out.size() > from;
-    }
-
-    public void appendAll(ByteWriter out) {
-        boolean hasMore = true;
-        while (hasMore) {
-            hasMore = appendSome(Integer.MAX_VALUE, out);
-        }
     }
 
     /** Of all the entries, including any already given. Takes a pass of its own. */

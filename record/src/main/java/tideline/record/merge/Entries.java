@@ -17,6 +17,7 @@ import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.RecordVersion;
+import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.entry.TombstoneSet;
 import tideline.record.large.LargeRecord;
@@ -28,7 +29,7 @@ public final class Entries {
     private static final int LEAST_ENTRY_BYTES = 20;
 
     /** Well above a large record's threshold, so that one which only comes near it is never reduced in passes. */
-    private static final int MAX_REDUCED_AT_ONCE_BYTES = 4 * LargeRecord.THRESHOLD_BYTES;
+    private static final int MAX_REDUCED_AT_ONCE_BYTES = 4 * StoredRecord.LARGE_BYTES;
 
     public interface BufferByWrite {
         ByteWriter of(long clock, long tick);

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
@@ -20,6 +22,7 @@ import tideline.record.entry.EntrySlice;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.FieldNumbers;
 import tideline.record.entry.RecordVersion;
+import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.entry.TombstoneSet;
@@ -55,8 +58,12 @@ public record RecordState(byte[] bytes) implements StoredRecord {
 
     /** The part that a replica which holds these writes still needs, to know all that this state does. */
     public RecordState lacking(CausalContext held) {
+        return lacking(new CachedCausalContext(held));
+    }
+
+    private RecordState lacking(CachedCausalContext held) {
         ByteWriter out = new ByteWriter();
-        Entries.appendLacking(bytes, 0, bytes.length, new CachedCausalContext(held), out);
+        Entries.appendLacking(bytes, 0, bytes.length, held, out);
         return new RecordState(out.toBytes());
     }
 
@@ -140,6 +147,37 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     @Override
     public long readThrough() {
         return bytes.length;
+    }
+
+    @Override
+    public long sizeBytes() {
+        return bytes.length;
+    }
+
+    @Override
+    public Reduction reduceQuickly() {
+        byte[] reduced = reduced().bytes;
+        return new Reduction() {
+            private int from;
+
+            @Override
+            public boolean appendSome(int wantedBytes, ByteWriter out) {
+                int size = Entries.firstEntries(reduced, from, reduced.length - from, wantedBytes);
+                out.raw(reduced, from, size);
+                from += size;
+                return size > 0;
+            }
+        };
+    }
+
+    @Override
+    public Reduction reduceLacking(CachedCausalContext held) {
+        return lacking(held).reduceQuickly();
+    }
+
+    @Override
+    public RecordState readWithin(UnaryOperator<EntrySource> watch, long windowBytes, LongSupplier wideWindowBytes) {
+        return this;
     }
 
     /** Whether one clock's writes brought all of it. */

@@ -8,6 +8,7 @@ import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordEntry;
 import tideline.record.entry.RecordVersion;
+import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.large.EntryStream;
 import tideline.record.large.LargeRecord;
@@ -56,8 +57,8 @@ public final class FieldSubset {
     }
 
     /** The same for a large record, in one pass. Gives up, and returns false, once the output exceeds the limit. */
-    public boolean appendEntries(LargeRecord record, int maxBytes, ByteWriter out) {
-        EntryStream entries = record.entries();
+    public boolean appendEntries(StoredRecord record, int maxBytes, ByteWriter out) {
+        EntryStream entries = LargeRecord.of(record).entries();
         for (RecordEntry entry = entries.next(); entry != null && out.size() <= maxBytes; entry = entries.next()) {
             switch (entry) {
                 case RecordVersion head -> appendVersion(head, entries, out);

@@ -2,6 +2,7 @@ package tideline.record.large;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tideline.base.bytes.ByteWriter;
@@ -18,6 +19,8 @@ import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.entry.EntrySource;
+import tideline.record.entry.Reduction;
+import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 
 class StreamedReductionTest {
@@ -50,6 +53,31 @@ class StreamedReductionTest {
         assertEquals(
                 List.of(Field.of("kept", "1")),
                 new RecordState(swept.toBytes()).visible(KEY).body());
+    }
+
+    @Test
+    void aRecordOnTheHeapGivesTheSamePiecesAsALargeOne() {
+        ByteWriter entries = new ByteWriter();
+        for (long tick = 1; tick <= 3; tick++) {
+            entries.raw(patch(tick, Field.of("f" + tick, "1"), List.of()));
+        }
+        Lineage lineage = new Lineage();
+        lineage.add(new Clock(CLOCK, "train", List.of()));
+        var held = new CachedCausalContext(new CausalContext(lineage, ClockMap.of(List.of(new Tag(CLOCK, 1)))));
+        RecordState small = new RecordState(entries.toBytes());
+
+        for (StoredRecord record : List.of(small, LargeRecord.of(small))) {
+            List<String> pieces = new ArrayList<>();
+            Reduction lacking = record.reduceLacking(held);
+            for (ByteWriter piece = new ByteWriter(); lacking.appendSome(1, piece); piece.clear()) {
+                pieces.add(new RecordState(piece.toBytes())
+                        .visible(KEY)
+                        .body()
+                        .getFirst()
+                        .name());
+            }
+            assertEquals(List.of("f2", "f3"), pieces.stream().sorted().toList());
+        }
     }
 
     private static byte[] patch(long tick, Field field, List<Replaced> replaces) {

@@ -82,8 +82,6 @@ public final class SharedLink {
         return inward;
     }
 
-    
-
     /** Null if both machines are on the same side. */
     @Nullable
     Way wayBetween(Machine from, Machine to) {

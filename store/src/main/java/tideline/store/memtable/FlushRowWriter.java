@@ -37,7 +37,7 @@ final class FlushRowWriter {
 
     void writeAll(RowCursor rows) {
         while (rows.next()) {
-            if (rows.large() == null && (isPicked(rows) || isContended(rows))) {
+            if (rows.isInline() && (isPicked(rows) || isContended(rows))) {
                 settle(rows);
             } else {
                 out.merge(rows);

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.rocksdb.RocksIterator;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.large.LargeRecord;
+import tideline.record.entry.StoredRecord;
 import tideline.store.row.OperandList;
 import tideline.store.row.RowCursor;
 import tideline.store.row.RowKeys;
@@ -64,7 +64,7 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
         hasBlobs = false;
         int keySize = iterator.key(row, 0, RowKeys.MAX_BYTES);
         int size = iterator.value(row, keySize, row.length - keySize);
-        if (size < 0 || size > LargeRecord.THRESHOLD_BYTES || (size > 0 && row[keySize] == BlobRef.KIND)) {
+        if (size < 0 || size > StoredRecord.LARGE_BYTES || (size > 0 && row[keySize] == BlobRef.KIND)) {
             joinRow(Arrays.copyOf(row, keySize), size);
             return;
         }
@@ -88,7 +88,7 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
         StoredRow stored = StoredRow.parse(value);
         hasBlobs = !stored.blobs().isEmpty();
         stored.sources(key, diskView).forEach(operands::add);
-        if (operands.large() instanceof LargeRecord large) {
+        if (operands.large() instanceof StoredRecord large) {
             showLarge(key, large);
         } else {
             ByteWriter whole = new ByteWriter().raw(key);

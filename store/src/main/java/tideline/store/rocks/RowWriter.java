@@ -14,9 +14,8 @@ import org.rocksdb.Options;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.entry.EntrySource;
+import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
-import tideline.record.large.LargeRecord;
-import tideline.record.large.StreamedReduction;
 import tideline.record.merge.RecordState;
 import tideline.store.row.RowCursor;
 
@@ -39,14 +38,12 @@ public final class RowWriter implements AutoCloseable {
 
     /** Adds a row's entries to whatever the store has of its record. */
     public void merge(RowCursor row) {
-        if (row.large() == null && row.stateSize() <= MAX_INLINE_BYTES) {
+        if (row.isInlineWithin(MAX_INLINE_BYTES)) {
             rows.merge(row.bytes(), row.keyFrom(), row.keySize(), row.stateSize());
             return;
         }
         byte[] key = row.keyBytes();
-        LargeRecord large = row.large() instanceof LargeRecord given
-                ? given
-                : new LargeRecord(List.of(EntrySource.of(row.bytes(), row.stateFrom(), row.stateSize())));
+        StoredRecord large = row.state();
         // One source is one run's row or one page's, so it has been reduced already.
         StoredRow stored = large.sources().size() == 1
                 ? store(key, large.sources().getFirst())
@@ -57,9 +54,7 @@ public final class RowWriter implements AutoCloseable {
 
     /** Replaces a row with references to some blobs, and more entries besides. */
     public void put(byte[] key, List<BlobRef> blobs, StoredRecord entries) {
-        StoredRow stored = entries instanceof RecordState state
-                ? store(key, EntrySource.of(ByteBuffer.wrap(state.reduced().bytes())))
-                : store(key, LargeRecord.of(entries).reduceQuickly());
+        StoredRow stored = store(key, entries.reduceQuickly());
         List<BlobRef> all = new ArrayList<>(blobs);
         all.addAll(stored.blobs());
         ByteWriter out = keyAndValue(key, all, stored.entries());
@@ -85,7 +80,7 @@ public final class RowWriter implements AutoCloseable {
     }
 
     /** Returns the entries as a row would hold them, having written a blob if they need one. Writes no row. */
-    public StoredRow store(byte[] key, StreamedReduction entries) {
+    public StoredRow store(byte[] key, Reduction entries) {
         return store(key, out -> entries.appendSome(MAX_INLINE_BYTES, out));
     }
 

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
-import tideline.record.large.LargeRecord;
+import tideline.record.entry.StoredRecord;
 
 /** Walks several cursors as one, and merges the rows that share a key. A tournament tree picks the lowest key. */
 public final class MergedCursor extends RowCursor {
@@ -49,14 +49,14 @@ public final class MergedCursor extends RowCursor {
         }
         int keySize = lowest.keySize();
         row.clear();
-        if (lowest.large() != null || lowest.stateSize() > LargeRecord.THRESHOLD_BYTES) {
+        if (!lowest.isInlineWithin(StoredRecord.LARGE_BYTES)) {
             row.raw(lowest.bytes(), lowest.keyFrom(), keySize);
         } else {
             row.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
             lowest = advance(lowest);
         }
         for (; lowest != null && hasSameKey(lowest, keySize); lowest = advance(lowest)) {
-            if (lowest.large() != null || row.size() + lowest.stateSize() > unreducedBytes) {
+            if (!lowest.isInlineWithin(unreducedBytes - row.size())) {
                 join(lowest, keySize);
                 return true;
             }
@@ -73,7 +73,7 @@ public final class MergedCursor extends RowCursor {
         for (RowCursor input = first; input != null && hasSameKey(input, keySize); input = advance(input)) {
             operands.add(input);
         }
-        if (operands.large() instanceof LargeRecord large) {
+        if (operands.large() instanceof StoredRecord large) {
             showLarge(Arrays.copyOf(row.buffer(), keySize), large);
         } else {
             row.truncate(keySize);

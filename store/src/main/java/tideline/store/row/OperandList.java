@@ -16,7 +16,7 @@ import tideline.record.merge.RecordState;
  * as that keeps them small. The rest stay where they are, and make a {@link LargeRecord}.
  */
 public final class OperandList {
-    private static final int MAX_BYTES = LargeRecord.THRESHOLD_BYTES;
+    private static final int MAX_BYTES = StoredRecord.LARGE_BYTES;
 
     private final List<EntrySource> uncopied = new ArrayList<>(0);
     private ByteWriter entries = new ByteWriter(256);
@@ -35,11 +35,11 @@ public final class OperandList {
 
     /** Not necessarily reduced. */
     public StoredRecord toRecord() {
-        return large() instanceof LargeRecord large ? large : new RecordState(entries.toBytes());
+        return large() instanceof StoredRecord large ? large : new RecordState(entries.toBytes());
     }
 
     /** Null if {@link #appendTo} and {@link #reduceTo} can give all the entries. */
-    public @Nullable LargeRecord large() {
+    public @Nullable StoredRecord large() {
         if (uncopied.isEmpty() && (entries.size() <= MAX_BYTES || reducesToFit())) {
             return null;
         }
@@ -60,8 +60,8 @@ public final class OperandList {
     }
 
     void add(RowCursor row) {
-        if (row.large() instanceof LargeRecord large) {
-            large.sources().forEach(this::add);
+        if (!row.isInline()) {
+            row.state().sources().forEach(this::add);
         } else if (hasRoomFor(row.stateSize())) {
             entries.raw(row.bytes(), row.stateFrom(), row.stateSize());
         } else {

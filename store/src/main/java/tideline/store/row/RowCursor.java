@@ -6,19 +6,20 @@ import tideline.base.bytes.ByteWriter;
 import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
-import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
 
 /**
  * Walks rows in ascending order of key. It starts before the first, and a row is valid until the next step. A row's key
- * and entries lie side by side in {@link #bytes}, unless it is {@link #large}: then only its key does.
+ * and entries lie side by side in {@link #bytes}, if it {@link #isInline}. Otherwise only its key does, and its entries are in its {@link #state}.
  */
 public abstract class RowCursor {
     private byte[] bytes = {};
     private int keyFrom;
     private int stateFrom;
     private int end;
-    private @Nullable LargeRecord large;
+
+    /** Null if the row is inline. */
+    private @Nullable StoredRecord large;
 
     /** Stands on its one row already. */
     public static RowCursor on(byte[] key, StoredRecord record) {
@@ -49,11 +50,11 @@ public abstract class RowCursor {
             buffer.clear();
             show(buffer.raw(key).raw(state).buffer(), 0, key.length, buffer.size());
         } else {
-            showLarge(key, LargeRecord.of(record));
+            showLarge(key, record);
         }
     }
 
-    protected final void showLarge(byte[] key, LargeRecord record) {
+    protected final void showLarge(byte[] key, StoredRecord record) {
         show(key, 0, key.length, key.length);
         large = record;
     }
@@ -63,9 +64,14 @@ public abstract class RowCursor {
         large = other.large;
     }
 
-    /** The row's entries, if they are too many for an array. */
-    public final @Nullable LargeRecord large() {
-        return large;
+    /** Whether its entries are in {@link #bytes}, where loops over millions of rows can read them without making an object. */
+    public final boolean isInline() {
+        return large == null;
+    }
+
+    /** Whether it is inline, and its entries come to no more than this. */
+    public final boolean isInlineWithin(int stateBytes) {
+        return large == null && end - stateFrom <= stateBytes;
     }
 
     public final byte[] bytes() {
@@ -93,6 +99,11 @@ public abstract class RowCursor {
 
     public final int rowSize() {
         return keySize() + stateSize();
+    }
+
+    /** For a row of any kind. */
+    public final long sizeBytes() {
+        return large == null ? rowSize() : large.sizeBytes();
     }
 
     public final Key key() {

@@ -10,7 +10,6 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.entry.EntrySource;
-import tideline.record.large.LargeRecord;
 
 /**
  * Immutable rows with distinct keys, in order. One array holds them all, so the collector has nothing to trace, and
@@ -49,10 +48,10 @@ public final class SortedRun {
         RowCursor merged = new MergedCursor(runs.stream().map(SortedRun::cursor).toList());
         while (merged.next()) {
             rows.startKey().raw(merged.bytes(), merged.keyFrom(), merged.keySize());
-            if (merged.large() instanceof LargeRecord large) {
-                large.reduceQuickly().appendAll(rows.startState());
-            } else {
+            if (merged.isInline()) {
                 rows.startState().raw(merged.bytes(), merged.stateFrom(), merged.stateSize());
+            } else {
+                merged.state().reduceQuickly().appendAll(rows.startState());
             }
         }
         return rows.toRun(runs.stream().mapToLong(SortedRun::inputBytes).sum());

@@ -3,8 +3,7 @@ package tideline.store.snapshot;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
-import tideline.record.large.LargeRecord;
-import tideline.record.large.StreamedReduction;
+import tideline.record.entry.Reduction;
 import tideline.record.merge.Entries;
 import tideline.record.page.PageWriter;
 import tideline.store.row.RowCursor;
@@ -15,7 +14,7 @@ public final class MissingEntries {
     private final int pageBytes;
     private final ByteWriter trimmed = new ByteWriter();
     private final ByteWriter lacking = new ByteWriter();
-    private @Nullable StreamedReduction rest;
+    private @Nullable Reduction rest;
     private int from;
     private int size;
     private int pieces;
@@ -31,13 +30,13 @@ public final class MissingEntries {
         from = 0;
         size = 0;
         pieces = 0;
-        if (row.large() instanceof LargeRecord large) {
-            rest = large.reduceLacking(base);
-        } else {
+        if (row.isInline()) {
             rest = null;
             trimmed.clear();
             Entries.appendLacking(row.bytes(), row.stateFrom(), row.stateSize(), base, trimmed);
             Entries.reduce(trimmed.buffer(), 0, trimmed.size(), lacking);
+        } else {
+            rest = row.state().reduceLacking(base);
         }
     }
 

@@ -148,7 +148,7 @@ public final class TombstoneSweeper implements AutoCloseable {
     }
 
     private static boolean isLarge(DiskCursor row) {
-        return row.large() != null || row.hasBlobs();
+        return !row.isInline() || row.hasBlobs();
     }
 
     private static boolean hasReclaimed(DiskCursor row, CachedCausalContext reclaimed) {

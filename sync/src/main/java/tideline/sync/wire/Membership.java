@@ -17,7 +17,6 @@ import tideline.base.bytes.MalformedException;
  */
 public record Membership(Stage stage, @Nullable String name, List<Long> depots) {
     public static final int MOST_DEPOTS = 1_000;
-    
 
     public enum Stage {
         /** On an empty disk, and yet to meet a fleet or found one. */

@@ -11,7 +11,6 @@ import tideline.clock.ClockMap;
 import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
-import tideline.record.large.LargeRecord;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 
@@ -45,7 +44,7 @@ final class PacedView implements View {
         }
     }
 
-    /** What each running read may take to merge a large record: see {@link LargeRecord}. */
+    /** What each running read may take to merge a large record. */
     private static final long WINDOW_BYTES = Math.clamp(HeapShare.READERS.bytes() / 15, 2 << 20, 8 << 20);
 
     /** One read at a time may have this, for a record of so many fields that it takes many windows. */
@@ -101,14 +100,7 @@ final class PacedView implements View {
 
     /** Merging a large record can take minutes. It cannot pause, since it holds memory, but it can be given up. */
     private StoredRecord interruptible(StoredRecord record) {
-        return record instanceof LargeRecord large
-                ? new LargeRecord(
-                        large.sources().stream()
-                                .<EntrySource>map(InterruptibleSource::new)
-                                .toList(),
-                        WINDOW_BYTES,
-                        this::wideWindowBytes)
-                : record;
+        return record.readWithin(InterruptibleSource::new, WINDOW_BYTES, this::wideWindowBytes);
     }
 
     private long wideWindowBytes() {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.entry.EntrySource;
-import tideline.record.large.LargeRecord;
+import tideline.record.entry.StoredRecord;
 import tideline.store.rocks.SpillFile;
 
 /** Gathers one record's entries, on the heap while they are few and on disk beyond that. */
@@ -24,7 +24,7 @@ final class EntryBuffer {
     /** Whole entries only. */
     void add(byte[] entries, int offset, int length) {
         rest.raw(entries, offset, length);
-        if (rest.size() > LargeRecord.THRESHOLD_BYTES) {
+        if (rest.size() > StoredRecord.LARGE_BYTES) {
             spilled.add(spill.append(rest.buffer(), 0, rest.size()));
             rest.clear();
         }

@@ -12,7 +12,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FramedFile;
-import tideline.record.large.LargeRecord;
+import tideline.record.entry.StoredRecord;
 import tideline.store.row.RowCursor;
 
 /**
@@ -23,7 +23,7 @@ import tideline.store.row.RowCursor;
  */
 final class RowFile extends RowCursor implements AutoCloseable {
     private static final int FRAME_BYTES = Thresholds.of(32 << 10, 300);
-    private static final int MAX_FRAME_BYTES = 2 * (FRAME_BYTES + LargeRecord.THRESHOLD_BYTES);
+    private static final int MAX_FRAME_BYTES = 2 * (FRAME_BYTES + StoredRecord.LARGE_BYTES);
 
     private final FramedFile file;
     private final Consumer<byte[]> onLargeRow;
@@ -49,8 +49,7 @@ final class RowFile extends RowCursor implements AutoCloseable {
         try (FramedFile out = new FramedFile(folder.open(name))) {
             ByteWriter frame = new ByteWriter(2 * FRAME_BYTES);
             while (rows.next()) {
-                boolean isLarge = rows.large() != null || rows.stateSize() > LargeRecord.THRESHOLD_BYTES;
-                int stateSize = isLarge ? 0 : rows.stateSize();
+                int stateSize = rows.isInlineWithin(StoredRecord.LARGE_BYTES) ? rows.stateSize() : 0;
                 frame.varLong(rows.keySize()).varLong(stateSize);
                 frame.raw(rows.bytes(), rows.keyFrom(), rows.keySize() + stateSize);
                 if (frame.size() >= FRAME_BYTES) {

@@ -4,7 +4,6 @@ import java.util.List;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
-import tideline.record.large.LargeRecord;
 import tideline.record.page.NumberedHeads;
 import tideline.record.page.PageWriter;
 import tideline.store.row.KeyRange;
@@ -61,7 +60,7 @@ public final class SnapshotCostEstimator {
     }
 
     public static long nanosToRead(RowCursor row) {
-        return NANOS_PER_ROW_READ + NANOS_PER_BYTE_READ * sizeOf(row);
+        return NANOS_PER_ROW_READ + NANOS_PER_BYTE_READ * row.sizeBytes();
     }
 
     public static long nanosToPack(long entryBytes) {
@@ -104,7 +103,7 @@ public final class SnapshotCostEstimator {
                 }
                 uncheckedBytes = 0;
             }
-            uncheckedBytes += sizeOf(rows);
+            uncheckedBytes += rows.sizeBytes();
             add(rows);
         } while (rows.next() && range.reaches(rows));
         return source.storedBytes(range);
@@ -122,9 +121,5 @@ public final class SnapshotCostEstimator {
             rowBytes += row.keySize() + lacking.sizeBytes();
             workNanos += nanosToPack(lacking.sizeBytes());
         }
-    }
-
-    private static long sizeOf(RowCursor row) {
-        return row.large() instanceof LargeRecord large ? large.sizeBytes() : row.rowSize();
     }
 }
