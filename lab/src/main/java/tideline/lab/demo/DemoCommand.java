@@ -1,7 +1,5 @@
 package tideline.lab.demo;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
@@ -49,8 +47,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static void openToCrews(DemoFleet railway, CrewSite site) throws IOException, InterruptedException {
         Api depot = railway.replica("depot-1").api();
-        depot.send("PUT", "/v1/indexes/line-defects/open-by-line", INDEX.getBytes(UTF_8))
-                .json();
+        depot.call("PUT", "/v1/indexes/line-defects/open-by-line", INDEX);
         try (InputStream defects =
                 Objects.requireNonNull(DemoCommand.class.getResourceAsStream("line-defects.ndjson"))) {
             depot.batch(defects.readAllBytes(), "").json();

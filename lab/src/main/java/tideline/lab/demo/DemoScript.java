@@ -1,7 +1,5 @@
 package tideline.lab.demo;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
@@ -198,8 +196,7 @@ final class DemoScript {
     private String patch(String name, String path, String json) throws IOException, InterruptedException {
         return railway.replica(name)
                 .api()
-                .send("PATCH", path, json.getBytes(UTF_8))
-                .json()
+                .call("PATCH", path, json)
                 .required("tag")
                 .asText();
     }

@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
-import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
-import tideline.lab.workload.Ndjson;
+import tideline.lab.workload.LoadGenerator;
 import tideline.lab.workload.Workload;
-import tideline.lab.workload.Writer;
+import tideline.record.Edit;
 
 /** The railway workload, shared evenly among the replicas. */
 final class Traffic {
@@ -31,8 +29,8 @@ final class Traffic {
 
     void start() {
         for (ReplicaProcess replica : replicas) {
-            Writer writer = workload.writer(clients.size());
-            clients.add(new FixedRateCalls(BATCHES_PER_SECOND, () -> nextBatch(writer, replica.api())));
+            clients.add(new LoadGenerator(workload, clients.size())
+                    .sendOverlapping(BATCHES_PER_SECOND, batchWrites, (batch, _) -> send(replica, batch)));
         }
     }
 
@@ -44,10 +42,7 @@ final class Traffic {
         return saved.sum();
     }
 
-    private FixedRateCalls.Call nextBatch(Writer writer, Api api) {
-        byte[] batch = Ndjson.batch(Stream.generate(() -> writer.next(System.currentTimeMillis()))
-                .limit(batchWrites)
-                .toList());
-        return () -> saved.add(api.batch(batch, "").json().required("tags").size());
+    private void send(ReplicaProcess replica, List<Edit> batch) throws IOException, InterruptedException {
+        saved.add(replica.api().batch(batch, "").json().required("tags").size());
     }
 }

@@ -1,17 +1,15 @@
 package tideline.lab.extremes;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tideline.base.disk.FileTrees;
+import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaSpec;
-import tideline.lab.measure.WrongResult;
+import tideline.lab.measure.Stopwatch;
 
 /** {@code tideline rig extremes}. */
 @Command(
@@ -54,35 +52,24 @@ public final class ExtremesCommand implements Callable<Integer> {
     }
 
     private boolean tryOut(long seed) throws IOException, InterruptedException {
-        Path folder = Files.createTempDirectory(Files.createDirectories(data), "extremes-" + seed + "-");
-        var size = new Trial.Size(heapMegabytes, loadMegabytes, clients, launcher);
-        boolean passed;
-        try (var trial = new Trial(seed, size, folder, line -> System.out.println("  " + line))) {
-            passed = passes(trial, seed);
-        }
-        if (passed) {
-            FileTrees.delete(folder);
-        } else {
-            FileTrees.delete(folder.resolve("depot"));
-            FileTrees.delete(folder.resolve("train"));
-            System.out.printf(
-                    "The logs are in %s. Again: bin/tideline rig extremes --seed %d --heap %d --load %d --clients %d%n",
-                    folder, seed, heapMegabytes, loadMegabytes, clients);
-        }
-        return passed;
-    }
-
-    private static boolean passes(Trial trial, long seed) throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        try {
-            String summary = trial.run();
-            System.out.printf("seed %d: %s, in %.0f s%n", seed, summary, (System.nanoTime() - startNanos) / 1e9);
-            return true;
-        } catch (IOException | ExecutionException | WrongResult failure) {
-            System.out.printf("seed %d FAILED: %s%n", seed, failure.getMessage());
-            trial.deaths().forEach(System.out::println);
-            failure.printStackTrace();
-            return false;
+        try (var fleet = new LocalFleet(data, "extremes-" + seed)) {
+            var size = new Trial.Size(heapMegabytes, loadMegabytes, clients, launcher);
+            var trial = new Trial(seed, size, fleet, line -> System.out.println("  " + line));
+            Stopwatch watch = new Stopwatch();
+            try {
+                String summary = trial.run();
+                System.out.printf("seed %d: %s, in %.0f s%n", seed, summary, watch.seconds());
+                return true;
+            } catch (IOException | RuntimeException failure) {
+                fleet.keepLogs();
+                System.out.printf("seed %d FAILED: %s%n", seed, failure);
+                trial.deaths().forEach(System.out::println);
+                failure.printStackTrace();
+                System.out.printf(
+                        "The logs are in %s. Again: bin/tideline rig extremes --seed %d --heap %d --load %d --clients %d%n",
+                        fleet.folder(), seed, heapMegabytes, loadMegabytes, clients);
+                return false;
+            }
         }
     }
 }

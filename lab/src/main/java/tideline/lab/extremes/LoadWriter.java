@@ -47,8 +47,7 @@ final class LoadWriter {
 
     void writeAll() throws IOException, InterruptedException {
         String fields = "{\"fields\":[\"" + ReadWindow.ROUND + "\",\"f0\"]}";
-        home.send("PUT", "/v1/indexes/" + load.collection(0) + "/by-round", fields.getBytes(ISO_8859_1))
-                .json();
+        home.call("PUT", "/v1/indexes/" + load.collection(0) + "/by-round", fields);
         for (long next = 0; next < load.edits(); ) {
             var batch = new StringBuilder();
             long end = Math.min(load.edits(), next + load.batchLines());

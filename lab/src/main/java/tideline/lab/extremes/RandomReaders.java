@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -28,18 +27,16 @@ final class RandomReaders {
         this.logsAreWhole = logsAreWhole;
     }
 
-    /** A client, which returns how many answers it checked. */
-    Callable<Integer> client(SplittableRandom random) {
-        return () -> {
-            int answers = 0;
-            do {
-                Duration pause = PAUSES.get(random.nextInt(PAUSES.size()));
-                UnaryOperator<InputStream> pace = in -> new SlowInput(in, pause, stopped);
-                read(new CheckedReader(replicas.get(random.nextInt(replicas.size())), writers, pace), random);
-                answers++;
-            } while (!stopped.await(random.nextInt(MOST_REST_MILLIS), TimeUnit.MILLISECONDS));
-            return answers;
-        };
+    /** One client. Returns how many answers it checked. */
+    int readUntilStopped(SplittableRandom random) throws IOException, InterruptedException {
+        int answers = 0;
+        do {
+            Duration pause = PAUSES.get(random.nextInt(PAUSES.size()));
+            UnaryOperator<InputStream> pace = in -> new SlowInput(in, pause, stopped);
+            read(new CheckedReader(replicas.get(random.nextInt(replicas.size())), writers, pace), random);
+            answers++;
+        } while (!stopped.await(random.nextInt(MOST_REST_MILLIS), TimeUnit.MILLISECONDS));
+        return answers;
     }
 
     /** Each client finishes its answer at full speed. */

@@ -6,22 +6,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import tideline.lab.fleet.LinkProxy;
+import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.measure.Job;
+import tideline.lab.measure.Parallel;
 import tideline.lab.measure.WrongResult;
 import tideline.sync.model.Role;
 
 /** One seed: a depot and a train go through an outage, a catch-up, a crash and a snapshot, under loads and a crowd. */
-final class Trial implements AutoCloseable {
+final class Trial {
     /** RocksDB's cache and files, compiled code, threads and the collector's own tables. */
     private static final long NATIVE_ALLOWANCE_BYTES = 640 << 20;
 
@@ -33,33 +31,30 @@ final class Trial implements AutoCloseable {
         SNAPSHOT
     }
 
-    private interface Work {
-        void run() throws IOException, InterruptedException;
-    }
-
     private final Size size;
     private final SplittableRandom random;
     private final Consumer<String> progress;
-    private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<LoadWriter> writers = new ArrayList<>();
+    private final LocalFleet fleet;
     private final LinkProxy link;
     private final ReplicaProcess train;
-    private ReplicaProcess depot;
-    private long answers;
+    private final ReplicaProcess depot;
+    private final LongAdder answers = new LongAdder();
     private long peakResidentBytes;
 
-    Trial(long seed, Size size, Path folder, Consumer<String> progress) throws IOException {
+    Trial(long seed, Size size, LocalFleet fleet, Consumer<String> progress) throws IOException {
         this.size = size;
         this.random = new SplittableRandom(seed);
         this.progress = progress;
-        depot = new ReplicaProcess(spec("depot", Role.DEPOT, folder));
-        link = LinkProxy.to(depot.spec().link());
-        train = new ReplicaProcess(spec("train", Role.TRAIN, folder).withPeers(List.of(link.address())));
+        this.fleet = fleet;
+        depot = fleet.add(spec("depot", Role.DEPOT));
+        link = fleet.linkTo(depot.spec());
+        train = fleet.add(spec("train", Role.TRAIN).withPeers(List.of(link.address())));
     }
 
     /** Returns a summary if all was well. */
-    String run() throws IOException, InterruptedException, ExecutionException {
-        together(List.of(depot::start, train::start));
+    String run() throws IOException, InterruptedException {
+        fleet.startAll();
         train.api().get("/v1/status?wait_for=current&timeout=60s").json();
 
         link.cut();
@@ -78,9 +73,9 @@ final class Trial implements AutoCloseable {
         run(Phase.SNAPSHOT, List.of(depot, train));
         WrongResult.unless(train.api().status().at("/received/snapshots").asInt() > 0, "there was no snapshot");
 
-        together(List.of(() -> checkAll(depot), () -> checkAll(train)));
+        Parallel.forEach(fleet.replicas(), this::checkAll);
         WrongResult.unless(digest(depot).equals(digest(train)), "the digests differ");
-        return "%d answers checked, %d MB resident at most".formatted(answers, peakResidentBytes >> 20);
+        return "%d answers checked, %d MB resident at most".formatted(answers.sum(), peakResidentBytes >> 20);
     }
 
     /** The last words of each replica that is down. */
@@ -97,57 +92,49 @@ final class Trial implements AutoCloseable {
         return deaths;
     }
 
-    @Override
-    public void close() throws IOException {
-        threads.shutdownNow();
-        train.close();
-        depot.close();
-        link.close();
-    }
-
-    private ReplicaSpec spec(String name, Role role, Path folder) {
-        return ReplicaSpec.loopback(name, role, folder.resolve(name))
+    private ReplicaSpec spec(String name, Role role) {
+        return fleet.spec(name, role)
                 .withLauncher(size.launcher())
                 .withJavaOptions("-Xmx" + size.heapMegabytes() + "m");
     }
 
     /** Writes a new load to each of these replicas while a crowd reads, until both have all that can reach them. */
-    private void run(Phase phase, List<ReplicaProcess> homes) throws InterruptedException, ExecutionException {
-        List<Work> writing = new ArrayList<>();
+    private void run(Phase phase, List<ReplicaProcess> homes) throws IOException, InterruptedException {
+        List<LoadWriter> writing = new ArrayList<>();
         for (ReplicaProcess home : homes) {
             Load load = Load.draw("load" + writers.size(), (long) size.loadMegabytes() << 20, random);
             progress.accept(phase + ", at the " + home.spec().name() + ": " + load);
             writers.add(new LoadWriter(load, home.api()));
-            writing.add(writers.getLast()::writeAll);
+            writing.add(writers.getLast());
         }
         var readers =
                 new RandomReaders(List.of(depot.api(), train.api()), List.copyOf(writers), phase != Phase.SNAPSHOT);
-        List<Callable<Integer>> tasks = new ArrayList<>();
+        List<Job> tasks = new ArrayList<>();
         for (int i = 0; i < size.clients(); i++) {
-            tasks.add(readers.client(random.split()));
+            SplittableRandom its = random.split();
+            tasks.add(() -> answers.add(readers.readUntilStopped(its)));
         }
         tasks.add(() -> {
             if (phase == Phase.OUTAGE) {
-                together(writing);
+                Parallel.forEach(writing, LoadWriter::writeAll);
             } else {
                 link.heal();
-                together(writing);
+                Parallel.forEach(writing, LoadWriter::writeAll);
                 awaitAllShown();
             }
             readers.stop();
-            return 0;
         });
-        answers += awaitAll(tasks);
+        Parallel.forEach(tasks, Job::run);
     }
 
     /** The depot comes back with next to no room for its log, so that an empty train will need a snapshot. */
-    private void crashBoth() throws IOException, InterruptedException, ExecutionException {
+    private void crashBoth() throws IOException, InterruptedException {
         noteMemory(depot);
         noteMemory(train);
         depot.kill();
         train.kill();
-        depot = new ReplicaProcess(depot.spec().withFlags("--log-max-size", "1K"));
-        together(List.of(depot::start, train::start));
+        depot.respecify(spec -> spec.withFlags("--log-max-size", "1K"));
+        fleet.startAll();
     }
 
     private void awaitLogCut() throws IOException, InterruptedException {
@@ -156,7 +143,7 @@ final class Trial implements AutoCloseable {
                 polls++) {
             WrongResult.unless(polls < 6_000, "the depot never cut its log");
             // Only a sealed segment is cut, and only a write seals one.
-            depot.api().send("DELETE", "/v1/records/none/none", new byte[0]).json();
+            depot.api().call("DELETE", "/v1/records/none/none", "");
             Thread.sleep(50);
         }
     }
@@ -189,25 +176,5 @@ final class Trial implements AutoCloseable {
 
     private static String digest(ReplicaProcess replica) throws IOException, InterruptedException {
         return replica.api().get("/v1/digest").json().required("digest").asText();
-    }
-
-    private void together(List<Work> jobs) throws InterruptedException, ExecutionException {
-        awaitAll(jobs.stream()
-                .<Callable<Integer>>map(job -> () -> {
-                    job.run();
-                    return 0;
-                })
-                .toList());
-    }
-
-    /** Returns the sum of the results, or fails as soon as any task has. */
-    private int awaitAll(List<Callable<Integer>> tasks) throws InterruptedException, ExecutionException {
-        CompletionService<Integer> running = new ExecutorCompletionService<>(threads);
-        tasks.forEach(running::submit);
-        int sum = 0;
-        for (int i = 0; i < tasks.size(); i++) {
-            sum += running.take().get();
-        }
-        return sum;
     }
 }

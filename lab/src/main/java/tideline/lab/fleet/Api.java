@@ -14,6 +14,9 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
+import tideline.lab.workload.Ndjson;
+import tideline.record.Edit;
 import tideline.record.Key;
 
 /**
@@ -65,6 +68,15 @@ public final class Api {
     /** @param query empty, or such as {@code ?wait_for=peer} */
     public Answer batch(byte[] ndjson, String query) throws IOException, InterruptedException {
         return send("POST", "/v1/batch" + query, "application/x-ndjson", ndjson);
+    }
+
+    public Answer batch(List<Edit> edits, String query) throws IOException, InterruptedException {
+        return batch(Ndjson.batch(edits), query);
+    }
+
+    /** Returns the answer, or throws if it is a refusal. */
+    public JsonNode call(String method, String path, String json) throws IOException, InterruptedException {
+        return send(method, path, json.getBytes(UTF_8)).json();
     }
 
     public JsonNode status() throws IOException, InterruptedException {

@@ -15,14 +15,15 @@ public final class LocalFleet implements AutoCloseable {
     private final Path folder;
     private final List<ReplicaProcess> replicas = new CopyOnWriteArrayList<>();
     private final List<LinkProxy> links = new CopyOnWriteArrayList<>();
+    private boolean keepsLogs;
 
     /** Makes its folder in the system's temporary one. */
     public LocalFleet() throws IOException {
-        this(Path.of(System.getProperty("java.io.tmpdir")));
+        this(Path.of(System.getProperty("java.io.tmpdir")), "tideline");
     }
 
-    public LocalFleet(Path parent) throws IOException {
-        folder = Files.createTempDirectory(Files.createDirectories(parent), "tideline-");
+    public LocalFleet(Path parent, String name) throws IOException {
+        folder = Files.createTempDirectory(Files.createDirectories(parent), name + "-");
     }
 
     public Path folder() {
@@ -65,6 +66,11 @@ public final class LocalFleet implements AutoCloseable {
                 replicas.stream().filter(replica -> !replica.isRunning()).toList(), ReplicaProcess::start);
     }
 
+    /** Has closing leave the replicas' logs, for finding out what went wrong. */
+    public synchronized void keepLogs() {
+        keepsLogs = true;
+    }
+
     /** For a fleet that runs until Ctrl-C. */
     public void closeOnExit() {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -82,6 +88,12 @@ public final class LocalFleet implements AutoCloseable {
         for (LinkProxy link : links) {
             link.close();
         }
-        FileTrees.delete(folder);
+        if (keepsLogs) {
+            for (ReplicaProcess replica : replicas) {
+                replica.wipe();
+            }
+        } else {
+            FileTrees.delete(folder);
+        }
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import tideline.lab.measure.Job;
 
 /** One connection through a {@link LinkProxy}, carried by a few virtual threads. */
 final class Relay {
@@ -17,10 +18,6 @@ final class Relay {
 
     /** The kernel would otherwise take megabytes of each connection ahead of the bottleneck, which no router does. */
     private static final int SHARED_BUFFER_BYTES = 512 << 10;
-
-    private interface Task {
-        void run() throws IOException, InterruptedException;
-    }
 
     private final Socket dialler;
     private final Socket peer = new Socket();
@@ -87,12 +84,12 @@ final class Relay {
         return true;
     }
 
-    private void lastly(Task task) {
+    private void lastly(Job task) {
         quietly(task);
         ended.countDown();
     }
 
-    private static void quietly(Task task) {
+    private static void quietly(Job task) {
         try {
             task.run();
         } catch (IOException | InterruptedException _) {

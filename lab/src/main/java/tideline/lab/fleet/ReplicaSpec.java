@@ -1,11 +1,15 @@
 package tideline.lab.fleet;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import tideline.server.certs.CertificateAuthority;
 import tideline.sync.model.Role;
 
 /**
@@ -61,6 +65,19 @@ public record ReplicaSpec(
         return withFlags(trains.stream()
                 .flatMap(train -> Stream.of("--neighbour", text(train)))
                 .toArray(String[]::new));
+    }
+
+    public ReplicaSpec withTls(CertificateAuthority authority) throws IOException {
+        return withFlags("--tls", certify(name, authority).toString());
+    }
+
+    /** Returns the folder of a new certificate. */
+    public static Path certify(String name, CertificateAuthority authority) throws IOException {
+        try {
+            return authority.issue(name, List.of(), Duration.ofDays(1));
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot issue a certificate to " + name, e);
+        }
     }
 
     public ReplicaSpec withFlags(String... more) {

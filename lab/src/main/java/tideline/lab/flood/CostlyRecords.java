@@ -1,6 +1,5 @@
 package tideline.lab.flood;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -20,10 +19,9 @@ final class CostlyRecords {
     /** @param fieldBytes the size of the largest values, up to a megabyte */
     static void lay(Api replica, int fieldBytes) throws IOException, InterruptedException {
         for (String field : FIELDS) {
-            send(replica, "PUT", "/v1/indexes/" + NAME + "/" + field, "{\"fields\":[\"" + field + "\",\"status\"]}");
+            replica.call("PUT", "/v1/indexes/" + NAME + "/" + field, "{\"fields\":[\"" + field + "\",\"status\"]}");
         }
-        send(
-                replica,
+        replica.call(
                 "POST",
                 "/v1/batch",
                 IntStream.range(0, 10_000).mapToObj(CostlyRecords::smallRecord).collect(joining()));
@@ -33,19 +31,14 @@ final class CostlyRecords {
                 .collect(joining(",", "{", "}"));
         for (String id : List.of(NAME, "large-1", "large-2")) {
             for (String field : FIELDS) {
-                send(replica, "PATCH", "/v1/records/" + NAME + "/" + id, "{\"" + field + "\":" + array + "}");
+                replica.call("PATCH", "/v1/records/" + NAME + "/" + id, "{\"" + field + "\":" + array + "}");
             }
         }
-        send(replica, "PATCH", "/v1/records/" + NAME + "/" + NAME, wide);
+        replica.call("PATCH", "/v1/records/" + NAME + "/" + NAME, wide);
     }
 
     private static String smallRecord(int id) {
         return "{\"op\":\"put\",\"collection\":\"%s\",\"id\":\"%d\",\"body\":{\"severity\":%d,\"line\":\"%s\"}}\n"
                 .formatted(NAME, id, id % 6, "n".repeat(id % 400));
-    }
-
-    private static void send(Api replica, String method, String path, String body)
-            throws IOException, InterruptedException {
-        replica.send(method, path, body.getBytes(UTF_8)).json();
     }
 }

@@ -89,11 +89,8 @@ public final class FloodCommand implements Callable<Integer> {
     }
 
     private int run(ReplicaProcess replica, SplittableRandom random) throws IOException, InterruptedException {
-        String tag = replica.api()
-                .send("DELETE", "/v1/records/a/a", new byte[0])
-                .json()
-                .path("tag")
-                .asText();
+        String tag =
+                replica.api().call("DELETE", "/v1/records/a/a", "").path("tag").asText();
         List<Input> inputs = ApiInputs.of(replica.api().get("/openapi.json").json(), tag + "000000000");
         int floods = 0;
         for (int round = 0; round < rounds; round++) {

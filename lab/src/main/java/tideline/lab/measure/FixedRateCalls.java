@@ -14,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class FixedRateCalls implements AutoCloseable {
     private static final int MOST_UNANSWERED = 64;
 
-    public interface Call {
-        void make() throws IOException, InterruptedException;
-    }
-
     private final Latencies latencies = new Latencies();
     private final Semaphore room = new Semaphore(MOST_UNANSWERED);
     private final ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor();
@@ -25,7 +21,7 @@ public final class FixedRateCalls implements AutoCloseable {
     private volatile @Nullable Exception failure;
 
     /** @param calls is asked on one thread */
-    public FixedRateCalls(double perSecond, Supplier<Call> calls) {
+    public FixedRateCalls(double perSecond, Supplier<Job> calls) {
         pacer = Thread.ofPlatform().daemon().name("pacer").start(() -> pace(perSecond, calls));
     }
 
@@ -48,14 +44,14 @@ public final class FixedRateCalls implements AutoCloseable {
         }
     }
 
-    private void pace(double perSecond, Supplier<Call> calls) {
+    private void pace(double perSecond, Supplier<Job> calls) {
         Stopwatch watch = new Stopwatch();
         try {
             for (long count = 0; perSecond > 0 && failure == null; count++) {
                 double dueSeconds = count / perSecond;
                 watch.sleepUntil(dueSeconds);
                 room.acquire();
-                Call call = calls.get();
+                Job call = calls.get();
                 callers.execute(() -> make(call, watch, dueSeconds));
             }
         } catch (InterruptedException _) {
@@ -63,9 +59,9 @@ public final class FixedRateCalls implements AutoCloseable {
         }
     }
 
-    private void make(Call call, Stopwatch watch, double dueSeconds) {
+    private void make(Job call, Stopwatch watch, double dueSeconds) {
         try {
-            call.make();
+            call.run();
             latencies.record(watch.seconds() - dueSeconds);
         } catch (IOException | InterruptedException | RuntimeException e) {
             failure = e;

@@ -22,6 +22,10 @@ public final class Latencies {
         return micros.getValueAtPercentile(percentile) / 1e3;
     }
 
+    public void reportWithMedianTo(BenchReport report, String name) {
+        reportTo(report.put(name + "_p50_ms", millisAt(50)), name);
+    }
+
     public void reportTo(BenchReport report, String name) {
         report.put(name + "_p99_ms", millisAt(99)).put(name + "_max_ms", millisAt(100));
     }

@@ -1,10 +1,11 @@
 package tideline.lab.measure;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,17 +23,18 @@ public final class Parallel {
 
     private Parallel() {}
 
+    /** Fails as soon as any has, and interrupts the rest. */
     public static <T, R> List<R> map(List<T> items, Task<T, R> task) throws IOException, InterruptedException {
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
+            CompletionService<R> ended = new ExecutorCompletionService<>(threads);
             List<Future<R>> running = items.stream()
-                    .map(item -> threads.submit(() -> task.apply(item)))
+                    .map(item -> ended.submit(() -> task.apply(item)))
                     .toList();
-            List<R> results = new ArrayList<>();
-            for (Future<R> each : running) {
-                results.add(await(each));
+            for (int left = running.size(); left > 0; left--) {
+                await(ended.take());
             }
-            return results;
+            return running.stream().map(Future::resultNow).toList();
         } finally {
             threads.shutdownNow();
         }
@@ -50,6 +52,13 @@ public final class Parallel {
         FutureTask<R> task = new FutureTask<>(work);
         Thread.ofPlatform().daemon().start(task);
         return task;
+    }
+
+    public static Future<?> startJob(Job job) {
+        return start(() -> {
+            job.run();
+            return true;
+        });
     }
 
     /** The result, or the failure as it was thrown. */

@@ -11,18 +11,13 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.clock.Lineage;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.oracle.RecordOracle;
 import tideline.lab.workload.Preload;
 import tideline.lab.workload.Workload;
-import tideline.lab.workload.WriteHistory;
-import tideline.record.Write;
 import tideline.record.block.Block;
 
 /**
@@ -58,24 +53,24 @@ public final class HistoryArchive {
 
     public static void record(Path folder, HistoryPlan plan) throws IOException, InterruptedException {
         Workload workload = plan.workload();
-        Lineage lineage = new Lineage();
         RecordOracle oracle = new RecordOracle(workload);
         long startMillis = System.currentTimeMillis() - plan.minutes() * 60_000L;
-        Preload preload = new Preload(workload, lineage, startMillis - 1000);
-        WriteHistory history =
-                new WriteHistory(workload, Workload.WRITERS, lineage, startMillis, plan.writesPerSecond());
-        BlockEncoder encoder = new BlockEncoder(lineage, oracle);
+        HistoryBuilder builder = new HistoryBuilder(workload, oracle, startMillis, plan.writesPerSecond());
+        Preload preload = builder.preloadOfAssets();
         for (int part = 0; part < plan.parts(); part++) {
-            Path file = folder.resolve(nameOf(part));
+            List<Block> blocks = new ArrayList<>();
+            HistoryBuilder.Sink gather = (more, _) -> blocks.addAll(more);
             if (part < plan.preloadParts()) {
                 int assets = Math.min(HistoryPlan.ASSETS_PER_PART, plan.assets() - part * HistoryPlan.ASSETS_PER_PART);
-                recordPart(encoder, plan, file, assets, preload::next);
+                builder.add(assets, preload::next, gather);
             } else {
-                recordPart(encoder, plan, file, plan.writesIn(1), history::next);
+                builder.add(plan.writesIn(1), builder.history()::next, gather);
             }
+            Path file = folder.resolve(nameOf(part));
+            builder.afterDelivery(() -> publish(file, bytesOf(blocks)));
             Progress.update("recorded %d of the history's %d parts", part, plan.parts());
         }
-        encoder.deliverAll();
+        builder.deliverAll();
         publish(folder.resolve(SAMPLE), JSON.writeValueAsBytes(oracle.sample()));
     }
 
@@ -92,24 +87,9 @@ public final class HistoryArchive {
         return JSON.readValue(await(SAMPLE), RecordOracle.Sample.class);
     }
 
-    private static void recordPart(
-            BlockEncoder encoder, HistoryPlan plan, Path file, long writes, IntFunction<Supplier<List<Write>>> next)
-            throws IOException, InterruptedException {
-        List<Block> blocks = new ArrayList<>();
-        int most = BlockEncoder.stretchWrites(plan.shape());
-        for (long left = writes; left > 0; left -= most) {
-            boolean isLast = left <= most;
-            encoder.submit(next.apply((int) Math.min(most, left)), encoded -> {
-                blocks.addAll(encoded);
-                if (isLast) {
-                    ByteWriter out = new ByteWriter();
-                    publish(
-                            file,
-                            out.list(blocks, (block, _) -> out.sized(block.bytes()))
-                                    .toBytes());
-                }
-            });
-        }
+    private static byte[] bytesOf(List<Block> blocks) {
+        ByteWriter out = new ByteWriter();
+        return out.list(blocks, (block, _) -> out.sized(block.bytes())).toBytes();
     }
 
     private static void publish(Path file, byte[] bytes) throws IOException {

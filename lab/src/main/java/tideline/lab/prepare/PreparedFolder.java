@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tideline.base.disk.FileDisk;
-import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.lab.measure.Parallel;
@@ -125,6 +124,10 @@ public final class PreparedFolder implements AutoCloseable {
 
     /** The size of the snapshot that a replica which holds these writes would get from this one. */
     public long snapshotBytes(ClockMap held) {
+        return snapshotBytes(store, held);
+    }
+
+    public static long snapshotBytes(RocksStore store, ClockMap held) {
         long bytes = 0;
         try (SnapshotReader snapshot = store.readSnapshot(held)) {
             for (SnapshotChunk chunk; (chunk = snapshot.nextChunk()) != null; ) {
@@ -132,16 +135,6 @@ public final class PreparedFolder implements AutoCloseable {
             }
         }
         return bytes;
-    }
-
-    /** Makes an empty folder whose log is a symbolic link to another, which is emptied. */
-    public static void createWithLogIn(Path path, String name, Path logFolder) throws IOException {
-        FileTrees.delete(logFolder);
-        try (DataFolder empty = claim(path, name)) {
-            Files.delete(empty.log());
-            Files.createSymbolicLink(
-                    empty.log(), Files.createDirectories(logFolder).toAbsolutePath());
-        }
     }
 
     /** Makes a new folder for the replica of this name, from one that nothing is writing to. */

@@ -104,10 +104,6 @@ public final class RigCommand implements Callable<Integer> {
     @Nullable
     URI history;
 
-    @Option(names = "--log-dir", description = "With --history, puts the replicas' logs of writes on a second disk.")
-    @Nullable
-    Path logDir;
-
     @ArgGroup(exclusive = false, heading = "On several machines:%n")
     @Nullable
     Shared shared;
@@ -143,7 +139,7 @@ public final class RigCommand implements Callable<Integer> {
         if (scenario.startsFromHistory() != (history != null)) {
             throw new IllegalArgumentException("give --history for a scenario with gaps, and for no other");
         }
-        return history == null ? null : new FolderPreparer(history, logDir);
+        return history == null ? null : new FolderPreparer(history);
     }
 
     private int runAlone(Scenario scenario, LongFunction<Run> run, Path folder)

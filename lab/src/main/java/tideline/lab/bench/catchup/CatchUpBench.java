@@ -10,7 +10,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpResult;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LinkOptions;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
@@ -47,11 +47,6 @@ public final class CatchUpBench extends Benchmark {
 
     @Option(names = "--aftermath", description = "Waits for the compaction that the train put off, and counts its CPU.")
     private boolean aftermath;
-
-    @Option(
-            names = "--depot-cores",
-            description = "Confines the depot, which takes --rate, to so many cores; 0 for all.")
-    private int depotCores;
 
     @Mixin
     private final LinkOptions link = new LinkOptions();
@@ -96,7 +91,7 @@ public final class CatchUpBench extends Benchmark {
     private ReplicaProcess prepare(Testbed testbed) throws IOException, InterruptedException {
         long before = held < 0 ? Math.clamp(writes / 10, 1, 9_000_000) : held;
         long leftMillis;
-        try (HistoryBuilder past = new HistoryBuilder(testbed, before + writes)) {
+        try (DepotHistory past = new DepotHistory(testbed, before + writes)) {
             if (preload) {
                 past.preload();
             }
@@ -108,9 +103,6 @@ public final class CatchUpBench extends Benchmark {
         // The outage has grown by however long it took to prepare.
         long outageSeconds = (System.currentTimeMillis() - leftMillis) / 1000;
         long retentionSeconds = outageSeconds + (fullLog ? MARGIN_SECONDS : 6 * 3600);
-        String[] flags = {"--log-retention", retentionSeconds + "s"};
-        return depotCores == 0
-                ? testbed.depot(HistoryBuilder.DEPOT, flags)
-                : testbed.depotOn(depotCores, HistoryBuilder.DEPOT, flags);
+        return testbed.depot(DepotHistory.DEPOT, "--log-retention", retentionSeconds + "s");
     }
 }

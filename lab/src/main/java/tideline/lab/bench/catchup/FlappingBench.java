@@ -15,7 +15,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.fleet.Api;
@@ -91,7 +91,7 @@ public final class FlappingBench extends Benchmark {
     private void compare(Transfer transfer, Testbed testbed, BenchReport report)
             throws IOException, InterruptedException {
         prepare(transfer, testbed);
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         String mode = transfer == Transfer.COMPACTED ? "auto" : "exact";
         Train flapping = testbed.train(depot, "--catch-up", mode);
         Train steady = testbed.train(depot, "--catch-up", mode);
@@ -130,7 +130,7 @@ public final class FlappingBench extends Benchmark {
     }
 
     private void prepare(Transfer transfer, Testbed testbed) throws IOException, InterruptedException {
-        try (HistoryBuilder past = new HistoryBuilder(testbed, WRITES_BEFORE + writes)) {
+        try (DepotHistory past = new DepotHistory(testbed, WRITES_BEFORE + writes)) {
             past.logged(WRITES_BEFORE);
             past.leaveWith(CatchUpRun.names(2));
             switch (transfer) {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
@@ -60,7 +60,7 @@ final class GapFolders {
         try (PreparedFolder train = new PreparedFolder(trainFolder(gapMinutes), TRAIN, new Lineage())) {
             held = train.map();
         }
-        try (PreparedFolder source = new PreparedFolder(depotFolder(), HistoryBuilder.DEPOT, new Lineage())) {
+        try (PreparedFolder source = new PreparedFolder(depotFolder(), DepotHistory.DEPOT, new Lineage())) {
             Files.writeString(sizeFile(gapMinutes), Long.toString(source.snapshotBytes(held)));
         }
     }
@@ -94,7 +94,7 @@ final class GapFolders {
     private Path prepareDepot() throws IOException, InterruptedException {
         long endMillis = System.currentTimeMillis();
         FileTrees.delete(depotFolder());
-        replay.depot(depotFolder(), HistoryBuilder.DEPOT, endMillis);
+        replay.depot(depotFolder(), DepotHistory.DEPOT, endMillis);
         return Files.writeString(endFile(), Long.toString(endMillis));
     }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.CatchUpResult;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.fleet.LinkShape;
@@ -67,7 +67,7 @@ final class GapTrial {
         testbed.oracle().load(archive.sample());
         folders.prepare(gapMinutes);
         folders.copyTrainTo(gapMinutes, testbed.folderOf(Train.nameOf(0)));
-        ReplicaProcess depot = depot(testbed, HistoryBuilder.DEPOT);
+        ReplicaProcess depot = depot(testbed, DepotHistory.DEPOT);
         switch (kind) {
             case PLAIN -> undisturbedBytes = undisturbed(testbed, depot, report).linkBytes();
             case EXACT -> exact(testbed, depot, report);

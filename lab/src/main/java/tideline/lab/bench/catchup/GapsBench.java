@@ -46,9 +46,6 @@ public final class GapsBench extends Benchmark {
     @Option(names = "--early-faults", description = "Faults do not wait for a compacted transfer or snapshot to begin.")
     private boolean earlyFaults;
 
-    @Option(names = "--prepare-only", description = "Runs no trial. For use with --keep.")
-    private boolean prepareOnly;
-
     @Option(names = "--depot-cores", description = "How many cores each depot is confined to.")
     private int depotCores = 8;
 
@@ -94,7 +91,7 @@ public final class GapsBench extends Benchmark {
         for (int gap : longestFirst) {
             folders.prepare(gap);
             Parallel.await(recording);
-            for (int megabits : prepareOnly ? List.<Integer>of() : megabitsPerSecond) {
+            for (int megabits : megabitsPerSecond) {
                 LinkShape link =
                         new LinkShape(megabits * (testbed.workload().assets() / FULL_SIZE_ASSETS), roundTripMillis);
                 GapTrial trial = new GapTrial(archive, folders, gap, link, depotCores, earlyFaults);
@@ -114,9 +111,6 @@ public final class GapsBench extends Benchmark {
         HistoryPlan plan =
                 HistoryPlan.of(testbed.workload(), testbed.rate(), longestGapMinutes + MINUTES_BEFORE_FIRST_DEPARTURE);
         HistoryArchive.create(folder, plan);
-        return Parallel.start(() -> {
-            HistoryArchive.record(folder, plan);
-            return folder;
-        });
+        return Parallel.startJob(() -> HistoryArchive.record(folder, plan));
     }
 }

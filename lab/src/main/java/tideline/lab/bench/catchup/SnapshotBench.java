@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LinkOptions;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
@@ -49,7 +49,7 @@ public final class SnapshotBench extends Benchmark {
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trains);
         prepare(testbed);
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         CatchUpRun catchUp = new CatchUpRun(testbed, depot, trains, link.shape());
         catchUp.writeOffline(writes, report);
         catchUp.run(report, () -> keepCutting(catchUp));
@@ -78,7 +78,7 @@ public final class SnapshotBench extends Benchmark {
 
     private void prepare(Testbed testbed) throws IOException, InterruptedException {
         long openings = (long) restarts * Workload.WRITERS;
-        try (HistoryBuilder past = new HistoryBuilder(testbed, LOGGED_WRITES + openings + writes + LOGGED_WRITES)) {
+        try (DepotHistory past = new DepotHistory(testbed, LOGGED_WRITES + openings + writes + LOGGED_WRITES)) {
             past.preload();
             past.truncated(LOGGED_WRITES);
             past.leaveWith(CatchUpRun.names(trains));

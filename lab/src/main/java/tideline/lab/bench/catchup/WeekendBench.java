@@ -14,7 +14,7 @@ import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpResult;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LinkOptions;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
@@ -25,7 +25,6 @@ import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.WrongResult;
-import tideline.lab.workload.Workload;
 import tideline.server.text.Units;
 import tideline.sync.model.ReplicaEvent;
 
@@ -54,14 +53,13 @@ public final class WeekendBench extends Benchmark {
     @Override
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         prepare(testbed);
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         depot.start();
         testbed.awaitPrepared();
         ProcessMeter meter = new ProcessMeter(depot);
         Duration interval = Units.duration(within).dividedBy(trains);
         List<Future<CatchUpResult>> returns = new ArrayList<>();
-        try (FixedRateCalls _ =
-                new BenchClients(testbed, depot.api(), 1_000, Workload.WRITERS).writeAt(testbed.rate())) {
+        try (FixedRateCalls _ = BenchClients.writeAsFleet(testbed, depot, 1_000)) {
             for (int number = 0; number < trains; number++) {
                 Train train = testbed.train(depot);
                 returns.add(Parallel.start(() -> switchOn(testbed, train)));
@@ -79,7 +77,7 @@ public final class WeekendBench extends Benchmark {
     }
 
     private void prepare(Testbed testbed) throws IOException, InterruptedException {
-        try (HistoryBuilder past = new HistoryBuilder(testbed, 2 * writes + LOGGED_WRITES)) {
+        try (DepotHistory past = new DepotHistory(testbed, 2 * writes + LOGGED_WRITES)) {
             past.preload();
             past.settle();
             for (String train : CatchUpRun.names(trains)) {

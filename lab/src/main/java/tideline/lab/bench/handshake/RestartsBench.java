@@ -9,7 +9,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.bench.stub.StubTrain;
@@ -40,14 +40,14 @@ public final class RestartsBench extends Benchmark {
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         report.put("restarts", restarts);
         ClockMap held;
-        try (HistoryBuilder past = new HistoryBuilder(testbed, (restarts + 1L) * Workload.WRITERS + WRITES_SINCE)) {
+        try (DepotHistory past = new DepotHistory(testbed, (restarts + 1L) * Workload.WRITERS + WRITES_SINCE)) {
             past.restartEveryWriter(restarts + 1);
             past.logged(WRITES_SINCE);
             past.leaveWith(CatchUpRun.names(1));
             held = past.map();
             report.put("clocks", past.lineage().size());
         }
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         Train train = testbed.train(depot);
         Stopwatch watch = new Stopwatch();
         testbed.startAll();
@@ -55,10 +55,9 @@ public final class RestartsBench extends Benchmark {
         testbed.awaitPrepared();
         countBytes(train, report);
         System.gc();
-        try (FixedRateCalls _ = new BenchClients(testbed, depot.api(), 0, Workload.WRITERS).writeAt(testbed.rate())) {
+        try (FixedRateCalls _ = BenchClients.writeAsFleet(testbed, depot, 0)) {
             shakeHands(testbed, depot, held, WARM_UP_HANDSHAKES);
-            Latencies latencies = shakeHands(testbed, depot, held, TIMED_HANDSHAKES);
-            latencies.reportTo(report.put("dial_to_verdict_p50_ms", latencies.millisAt(50)), "dial_to_verdict");
+            shakeHands(testbed, depot, held, TIMED_HANDSHAKES).reportWithMedianTo(report, "dial_to_verdict");
         }
         report.put("depot_peak_mb", new ProcessMeter(depot).peakMegabytes());
         AgreementCheck.check(testbed, report);

@@ -12,7 +12,7 @@ import tideline.clock.Verdict;
 import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LagProbe;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
@@ -61,14 +61,14 @@ public final class StormBench extends Benchmark {
         }
         report.put("crowd_apart", testbed.hasCrowdApart());
         ClockMap heldByTrains;
-        try (HistoryBuilder past = new HistoryBuilder(testbed, held + writes)) {
+        try (DepotHistory past = new DepotHistory(testbed, held + writes)) {
             past.logged(held);
             past.leaveWith(CatchUpRun.names(trains));
             heldByTrains = past.map();
             past.logged(writes);
             past.leaveWith(List.of(Train.nameOf(trains)));
         }
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         CatchUpRun catchUp = new CatchUpRun(testbed, depot, trains, LinkShape.UNLIMITED);
         Train stayed = testbed.trainBesideDepot(depot);
         stayed.link().heal();

@@ -11,7 +11,7 @@ import tideline.clock.Verdict;
 import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.stub.StubTrain;
 import tideline.lab.fleet.ProcessMeter;
@@ -50,19 +50,18 @@ public final class VerdictsBench extends Benchmark {
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes);
         ClockMap allButOne = prepare(testbed);
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT, "--log-retention", "12h");
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT, "--log-retention", "12h");
         Progress.say("starting a depot");
         depot.start();
         testbed.awaitPrepared();
         fetchOneOldWrite(testbed, depot, allButOne, report);
         System.gc();
-        try (FixedRateCalls _ = new BenchClients(testbed, depot.api(), 0, Workload.WRITERS).writeAt(testbed.rate());
+        try (FixedRateCalls _ = BenchClients.writeAsFleet(testbed, depot, 0);
                 StubTrain train = new StubTrain(testbed, "asker")) {
             train.link(depot, cases.getFirst().held());
             Progress.say("asking for verdicts");
             ask(testbed, train, asks * 2 / 5);
-            Latencies latencies = ask(testbed, train, asks);
-            latencies.reportTo(report.put("verdict_p50_ms", latencies.millisAt(50)), "verdict");
+            ask(testbed, train, asks).reportWithMedianTo(report, "verdict");
         }
         AgreementCheck.check(testbed, report);
     }
@@ -70,7 +69,7 @@ public final class VerdictsBench extends Benchmark {
     /** Returns a map that lacks only one write, which is a sixth of the way along the log. */
     private ClockMap prepare(Testbed testbed) throws IOException, InterruptedException {
         long dropped = 10L * Workload.WRITES_PER_SECOND;
-        try (HistoryBuilder past = new HistoryBuilder(testbed, DROPPED_MAPS * dropped + writes)) {
+        try (DepotHistory past = new DepotHistory(testbed, DROPPED_MAPS * dropped + writes)) {
             for (int i = 0; i < DROPPED_MAPS; i++) {
                 cases.add(new Case(past.map(), Verdict.Kind.BELOW_CUTOFF));
                 past.truncated(dropped);

@@ -5,27 +5,24 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.Api.Answer;
+import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.measure.WrongResult;
 import tideline.lab.oracle.RecordOracle;
+import tideline.lab.workload.LoadGenerator;
 import tideline.lab.workload.Ndjson;
 import tideline.lab.workload.Workload;
-import tideline.lab.workload.Writer;
 import tideline.record.Edit;
 import tideline.record.Key;
 
 /** The applications on one replica. What they write is noted in the testbed's {@link RecordOracle}. Thread-safe. */
 public final class BenchClients {
     private static final int BATCHES_PER_SECOND = 100;
-    private static final int BACKLOG_BATCH = 500;
 
     public interface Sender {
         Answer send(String method, String path, byte[] json) throws IOException, InterruptedException;
@@ -33,32 +30,30 @@ public final class BenchClients {
 
     private final Api api;
     private final RecordOracle oracle;
-    private final List<Writer> writers;
-    private final SplittableRandom random;
+    private final LoadGenerator load;
 
     /** @param group tells these writers from those of other replicas, and from those of the prepared history */
     public BenchClients(Testbed testbed, Api api, int group, int writerCount) {
         Workload workload = testbed.workload();
         this.api = api;
         this.oracle = testbed.oracle();
-        int first = (group + 1) * Workload.WRITERS;
-        this.writers = IntStream.range(first, first + writerCount)
-                .mapToObj(workload::writer)
-                .toList();
-        this.random = new SplittableRandom(workload.seed() + group);
+        this.load = new LoadGenerator(workload, (group + 1) * Workload.WRITERS, writerCount, workload.seed() + group);
+    }
+
+    /** Has a depot take the whole fleet's writes, at the testbed's rate, until closed. */
+    public static FixedRateCalls writeAsFleet(Testbed testbed, ReplicaProcess depot, int group) {
+        return new BenchClients(testbed, depot.api(), group, Workload.WRITERS).writeAt(testbed.rate());
     }
 
     /** Keeps writing in small batches until closed. */
     public FixedRateCalls writeAt(int writesPerSecond) {
         int batch = Math.max(1, writesPerSecond / BATCHES_PER_SECOND);
-        return new FixedRateCalls((double) writesPerSecond / batch, () -> () -> send(next(batch)));
+        return load.sendOverlapping((double) writesPerSecond / batch, batch, (edits, _) -> send(edits));
     }
 
     /** Makes so many writes as fast as the replica takes them. */
     public void sendBacklog(long writes) throws IOException, InterruptedException {
-        for (long left = writes; left > 0; left -= BACKLOG_BATCH) {
-            send(next((int) Math.min(left, BACKLOG_BATCH)));
-        }
+        load.sendBacklog(writes, (edits, _) -> send(edits));
     }
 
     /** A peer takes a writer's writes in order, so once it has a new one it has the backlog. NaN if that took too long. */
@@ -67,18 +62,14 @@ public final class BenchClients {
         return send(next(1).getFirst(), "&wait_for=peer&timeout=100s") == 200 ? watch.seconds() : Double.NaN;
     }
 
-    public synchronized List<Edit> next(int count) {
-        long nowMillis = System.currentTimeMillis();
-        return Stream.generate(() -> writers.get(Workload.drawWriter(random, writers.size())))
-                .limit(count)
-                .map(writer -> writer.next(nowMillis))
-                .toList();
+    public List<Edit> next(int count) {
+        return load.next(count);
     }
 
     /** Returns the last edit's tag. */
     public String send(List<Edit> edits) throws IOException, InterruptedException {
         edits.forEach(oracle::sending);
-        JsonNode tags = api.batch(Ndjson.batch(edits), "").json().path("tags");
+        JsonNode tags = api.batch(edits, "").json().path("tags");
         for (int i = 0; i < edits.size(); i++) {
             if (oracle.samples(edits.get(i).key())) {
                 oracle.saved(edits.get(i), tagIn(tags.path(i)));

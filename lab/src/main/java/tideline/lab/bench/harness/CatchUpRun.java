@@ -13,6 +13,7 @@ import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.FixedRateCalls;
+import tideline.lab.measure.Job;
 import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
 import tideline.lab.workload.Workload;
@@ -20,11 +21,6 @@ import tideline.lab.workload.Workload;
 /** Trains return to a prepared depot, all at once, while it takes the fleet's writes and their own clients work. */
 public final class CatchUpRun {
     private static final Duration WARM_UP = Duration.ofSeconds(4);
-
-    /** Something else that happens from the moment the links are restored. The run waits for it too. */
-    public interface Meanwhile {
-        void run() throws IOException, InterruptedException;
-    }
 
     private final Testbed testbed;
     private final ReplicaProcess depot;
@@ -65,13 +61,16 @@ public final class CatchUpRun {
         report.put("own_backlog", each);
     }
 
-    /** Restores the links, and returns once every train is current and writes have stopped. */
-    public void run(BenchReport report, Meanwhile meanwhile) throws IOException, InterruptedException {
+    /**
+     * Restores the links, and returns once every train is current and writes have stopped.
+     *
+     * @param meanwhile happens from the moment the links are restored, and is waited for too
+     */
+    public void run(BenchReport report, Job meanwhile) throws IOException, InterruptedException {
         testbed.awaitPrepared();
         System.gc(); // Or the garbage of the preparation would show up in the clients' latencies.
-        try (FixedRateCalls fleet = new BenchClients(
-                                testbed, depot.api(), 1_000 + trains.getFirst().number(), Workload.WRITERS)
-                        .writeAt(testbed.rate());
+        try (FixedRateCalls fleet = BenchClients.writeAsFleet(
+                        testbed, depot, 1_000 + trains.getFirst().number());
                 TrainClients crew = new TrainClients(testbed.workload(), testbed.rate(), crews.getFirst())) {
             Thread.sleep(WARM_UP);
             fleet.latencies().reset();
@@ -134,17 +133,13 @@ public final class CatchUpRun {
     }
 
     /** Returns how long the first train's own backlog took to be safe. */
-    private double restoreLinks(Meanwhile meanwhile, Runnable onFirstTrainCurrent)
-            throws IOException, InterruptedException {
+    private double restoreLinks(Job meanwhile, Runnable onFirstTrainCurrent) throws IOException, InterruptedException {
         Progress.say("restoring the links");
         truncatedBefore = depotOldestTicks();
         Duration poll = Duration.ofMillis(trains.size() == 1 ? 20 : 100);
         ProcessMeter meter = new ProcessMeter(depot);
         Future<Double> safe = Parallel.start(crews.getFirst()::timeUntilSafe);
-        Future<Boolean> other = Parallel.start(() -> {
-            meanwhile.run();
-            return true;
-        });
+        Future<?> other = Parallel.startJob(meanwhile);
         arrivals = Parallel.map(trains, train -> {
             CatchUpResult result = CatchUpResult.watch(testbed.oracle(), train, poll);
             if (train.equals(trains.getFirst())) {

@@ -1,7 +1,5 @@
 package tideline.lab.bench.harness;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import tideline.lab.fleet.Api;
 import tideline.lab.measure.FixedRateCalls;
 
@@ -13,8 +11,7 @@ public final class LagProbe {
 
     public static FixedRateCalls start(Api from, Api to) {
         return new FixedRateCalls(PER_SECOND, () -> () -> {
-            String tag = from.send("PUT", "/v1/records/probes/lag?merge=latest", "{}".getBytes(UTF_8))
-                    .json()
+            String tag = from.call("PUT", "/v1/records/probes/lag?merge=latest", "{}")
                     .path("tag")
                     .asText();
             AgreementCheck.awaitReadable(to, tag);

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,14 +37,12 @@ public final class Testbed implements AutoCloseable {
 
     Testbed(TestbedOptions options) throws IOException, GeneralSecurityException {
         this.options = options;
-        this.fleet = new LocalFleet(options.dir);
+        this.fleet = new LocalFleet(options.dir, "tideline");
         this.workload = new Workload(options.seed, options.assets, options.shape);
         this.profile = options.profile == null
                 ? null
                 : Files.createDirectories(options.profile).toAbsolutePath();
-        this.authority = options.authority == null
-                ? CertificateAuthority.create(fleet.folder().resolve("certs"), "bench")
-                : CertificateAuthority.open(options.authority);
+        this.authority = CertificateAuthority.create(fleet.folder().resolve("certs"), "bench");
         this.oracle = new RecordOracle(workload);
     }
 
@@ -92,11 +89,7 @@ public final class Testbed implements AutoCloseable {
     }
 
     public Path certify(String name) throws IOException {
-        try {
-            return authority.issue(name, List.of(), Duration.ofDays(1));
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot issue a certificate to " + name, e);
-        }
+        return ReplicaSpec.certify(name, authority);
     }
 
     /** Not yet started. */
@@ -194,8 +187,7 @@ public final class Testbed implements AutoCloseable {
     }
 
     private ReplicaSpec spec(String name, Role role) throws IOException {
-        ReplicaSpec spec = ReplicaSpec.loopback(name, role, folderOf(name))
-                .withFlags("--tls", certify(name).toString());
+        ReplicaSpec spec = ReplicaSpec.loopback(name, role, folderOf(name)).withTls(authority);
         return profile == null
                 ? spec
                 : spec.withJavaOptions(

@@ -32,10 +32,6 @@ public final class TestbedOptions {
     @Nullable
     Path profile;
 
-    @Option(names = "--authority", description = "Issues certificates from this folder, and not from a new authority.")
-    @Nullable
-    Path authority;
-
     @Option(names = "--no-digest", description = "Checks samples only. A digest of 100 million records takes minutes.")
     boolean noDigest;
 }

@@ -9,7 +9,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LagProbe;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
@@ -33,13 +33,13 @@ public final class TunnelBench extends Benchmark {
     @Override
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         report.put("retention_seconds", retentionSeconds);
-        HistoryBuilder past = new HistoryBuilder(testbed, Workload.WRITES_PER_SECOND);
+        DepotHistory past = new DepotHistory(testbed, Workload.WRITES_PER_SECOND);
         try (past) {
             past.logged(Workload.WRITES_PER_SECOND);
             past.leaveWith(CatchUpRun.names(2));
         }
         String[] flags = {"--log-retention", retentionSeconds + "s"};
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT, flags);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT, flags);
         List<Train> pair = List.of(testbed.train(depot, flags), testbed.train(depot, flags));
         NeighbourLinks lan = new NeighbourLinks(testbed, pair);
         pair.forEach(train -> train.link().heal());

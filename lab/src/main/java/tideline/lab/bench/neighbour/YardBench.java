@@ -10,7 +10,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LagProbe;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
@@ -63,13 +63,13 @@ public final class YardBench extends Benchmark {
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trainCount).put("mbit", megabits);
         report.put("together", together).put("fetcher", mishap.toString());
-        HistoryBuilder past = new HistoryBuilder(testbed, writes + writes / 10);
+        DepotHistory past = new DepotHistory(testbed, writes + writes / 10);
         try (past) {
             past.logged(writes / 10);
             past.leaveWith(CatchUpRun.names(trainCount));
             past.logged(writes);
         }
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         NeighbourLinks lan = buildYard(testbed, depot);
         testbed.startAll();
         List<BenchClients> crews = trains.stream()

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.Parallel;
@@ -39,7 +39,7 @@ final class YardWatch {
         void poll() throws IOException, InterruptedException {
             JsonNode status = train.api().status();
             double seconds = stopwatch.seconds();
-            fetches = status.path("source").asText().equals(HistoryBuilder.DEPOT);
+            fetches = status.path("source").asText().equals(DepotHistory.DEPOT);
             long received = status.at("/received/writes").asLong();
             if (received >= writes + PROGRESS_WRITES) {
                 longestStallSeconds = Math.max(longestStallSeconds, seconds - movedSeconds);

@@ -1,7 +1,5 @@
 package tideline.lab.bench.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -61,7 +59,6 @@ record DefectQueries(Api train) {
     }
 
     private JsonNode post(String members) throws IOException, InterruptedException {
-        byte[] query = ("{\"collection\":\"defects\"," + members + "}").getBytes(UTF_8);
-        return train.send("POST", "/v1/query", query).json();
+        return train.call("POST", "/v1/query", "{\"collection\":\"defects\"," + members + "}");
     }
 }

@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.TestbedOptions;
 import tideline.lab.bench.harness.Train;
@@ -57,7 +57,7 @@ public final class QueriesBench extends Benchmark {
     protected void measure(Testbed testbed, BenchReport report)
             throws IOException, InterruptedException, GeneralSecurityException {
         report.put("defects", testbed.workload().defects()).put("writes", writes);
-        try (HistoryBuilder past = new HistoryBuilder(testbed, writes)) {
+        try (DepotHistory past = new DepotHistory(testbed, writes)) {
             past.preloadDefects();
             past.settle();
             past.leaveWith(CatchUpRun.names(1));
@@ -71,7 +71,7 @@ public final class QueriesBench extends Benchmark {
         for (Plan plan : plans()) {
             try (Testbed fresh = testbed.another()) {
                 fresh.oracle().load(testbed.oracle().sample());
-                for (String name : List.of(HistoryBuilder.DEPOT, Train.nameOf(0))) {
+                for (String name : List.of(DepotHistory.DEPOT, Train.nameOf(0))) {
                     PreparedFolder.copy(testbed.folderOf(name), fresh.folderOf(name), name);
                 }
                 trial.run(plan, fresh, report.appendSection("trials"));

@@ -1,7 +1,5 @@
 package tideline.lab.bench.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +13,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.CatchUpResult;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LinkOptions;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
@@ -26,7 +24,6 @@ import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
-import tideline.lab.workload.Workload;
 
 /** One return of a train that has some indexes, and what its crew then waits for. */
 final class QueryTrial {
@@ -57,7 +54,7 @@ final class QueryTrial {
     void run(Plan plan, Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         int indexes = plan.indexes();
         report.put("indexes", indexes);
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         CatchUpRun catchUp = new CatchUpRun(testbed, depot, 1, link.shape());
         Train train = catchUp.trains().getFirst();
         testbed.awaitPrepared();
@@ -75,7 +72,7 @@ final class QueryTrial {
         CatchUpResult result = catchUp.firstArrival();
         report.put("came", CatchUpResult.wayOf(result.received())).put("link_mb", result.linkBytes() / 1e6);
         report.put("current_seconds", result.seconds()).put("train_cpu_seconds", result.cpuSeconds());
-        try (FixedRateCalls _ = new BenchClients(testbed, depot.api(), 0, Workload.WRITERS).writeAt(testbed.rate())) {
+        try (FixedRateCalls _ = BenchClients.writeAsFleet(testbed, depot, 0)) {
             if (seconds > 0 && plan.isPlain()) {
                 steadyState(indexes, train.replica(), report);
             }
@@ -95,9 +92,7 @@ final class QueryTrial {
         Stopwatch watch = new Stopwatch();
         for (int i = 0; i < indexes; i++) {
             String fields = i == 0 ? DefectQueries.FIELDS : others.get(i - 1);
-            train.api()
-                    .send("PUT", "/v1/indexes/defects/index-" + i, ("{\"fields\":" + fields + "}").getBytes(UTF_8))
-                    .json();
+            train.api().call("PUT", "/v1/indexes/defects/index-" + i, "{\"fields\":" + fields + "}");
         }
         while (train.api().get("/v1/indexes").json().findValuesAsText("state").stream()
                 .anyMatch(state -> !state.equals("ready"))) {
@@ -152,8 +147,7 @@ final class QueryTrial {
             ProcessMeter withQueries = new ProcessMeter(train);
             Thread.sleep(seconds * 1000L);
             report.put("cores_with_queries", withQueries.cores());
-            paced.latencies()
-                    .reportTo(report.put("query_p50_ms", paced.latencies().millisAt(50)), "query");
+            paced.latencies().reportWithMedianTo(report, "query");
         }
     }
 

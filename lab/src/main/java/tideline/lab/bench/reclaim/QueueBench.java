@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.lab.bench.harness.Benchmark;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.fleet.Api;
@@ -20,7 +20,6 @@ import tideline.lab.measure.Parallel;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.measure.WrongResult;
-import tideline.lab.workload.Ndjson;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -46,16 +45,14 @@ public final class QueueBench extends Benchmark {
     @Override
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         String[] flags = {"--reclaim-after", reclaimAfterSeconds + "s"};
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT, flags);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT, flags);
         Train train = testbed.train(depot, flags);
         train.link().heal();
         testbed.startAll();
         Stopwatch filling = new Stopwatch();
         fill(depot.api());
         report.put("ids", ids).put("writes_per_second", 2 * ids / filling.seconds());
-        depot.api()
-                .batch(Ndjson.batch(List.of(edit(Op.PUT, LAST_ID))), "?wait_for=peer")
-                .json();
+        depot.api().batch(List.of(edit(Op.PUT, LAST_ID)), "?wait_for=peer").json();
         report.put("poll_before_ms", 1e3 * poll(depot.api()));
 
         Progress.say("waiting for as long as the tombstones may be kept");
@@ -65,7 +62,7 @@ public final class QueueBench extends Benchmark {
             for (int count = 0; count < POLLS; count++) {
                 polls.record(poll(replica.api()));
             }
-            polls.reportTo(report.section(replica.spec().name()).put("poll_p50_ms", polls.millisAt(50)), "poll");
+            polls.reportWithMedianTo(report.section(replica.spec().name()), "poll");
         }
     }
 
@@ -78,7 +75,7 @@ public final class QueueBench extends Benchmark {
                     List<Edit> edits = LongStream.range(first, Math.min(ids, first + BATCH))
                             .mapToObj(id -> edit(op, Long.toString(1_000_000_000_000L + id)))
                             .toList();
-                    api.batch(Ndjson.batch(edits), "").json();
+                    api.batch(edits, "").json();
                 }
             }
         });

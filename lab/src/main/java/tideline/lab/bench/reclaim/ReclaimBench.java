@@ -19,9 +19,11 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.Testbed;
+import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.WrongResult;
+import tideline.lab.prepare.PreparedFolder;
 import tideline.lab.workload.Preload;
 import tideline.lab.workload.Workload;
 import tideline.lab.workload.WriteHistory;
@@ -34,8 +36,6 @@ import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
 import tideline.store.RocksStore;
 import tideline.store.api.RecordCursor;
-import tideline.store.api.SnapshotChunk;
-import tideline.store.api.SnapshotReader;
 import tideline.store.api.View;
 
 /** Drives two stores directly, with time scaled away, and moves the reclaimed map of one as a depot would. */
@@ -122,15 +122,11 @@ public final class ReclaimBench extends Benchmark {
     }
 
     /** Returns the whole process's CPU seconds meanwhile, so as to count RocksDB's threads. */
-    private static double sweep(RocksStore store, ClockMap checkpoint) {
-        Duration before = cpuTime();
+    private static double sweep(RocksStore store, ClockMap checkpoint) throws IOException {
+        ProcessMeter meter = new ProcessMeter(ProcessHandle.current());
         store.reclaim(checkpoint);
         store.sweep();
-        return cpuTime().minus(before).toMillis() / 1e3;
-    }
-
-    private static Duration cpuTime() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+        return meter.cpuSeconds();
     }
 
     private static boolean showTheSame(RocksStore one, RocksStore other) {
@@ -174,12 +170,7 @@ public final class ReclaimBench extends Benchmark {
         // A sample has as many writers as the whole fleet, so their lineage would swamp it.
         List<Clock> clocks = new CausalContext(lineage, ClockMap.EMPTY).clocksMissing(store.applied());
         long lineageBytes = new ByteWriter().list(clocks, Clock::writeTo).size();
-        long snapshotBytes = -lineageBytes;
-        try (SnapshotReader snapshot = store.readSnapshot(ClockMap.EMPTY)) {
-            for (SnapshotChunk chunk; (chunk = snapshot.nextChunk()) != null; ) {
-                snapshotBytes += chunk.bytes().length;
-            }
-        }
+        long snapshotBytes = PreparedFolder.snapshotBytes(store, ClockMap.EMPTY) - lineageBytes;
         try (Stream<Path> files = Files.list(folder);
                 View view = store.view()) {
             long diskBytes = files.filter(file -> file.toString().endsWith(".sst"))

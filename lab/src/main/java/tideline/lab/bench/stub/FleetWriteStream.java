@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import tideline.clock.Lineage;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
@@ -36,7 +36,7 @@ public final class FleetWriteStream implements AutoCloseable {
     private final FixedRateCalls paced;
     private long rounds;
 
-    public FleetWriteStream(Testbed testbed, HistoryBuilder past, ReplicaProcess depot, int ownTrains)
+    public FleetWriteStream(Testbed testbed, DepotHistory past, ReplicaProcess depot, int ownTrains)
             throws IOException, InterruptedException {
         this.testbed = testbed;
         this.history = past.history();

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import tideline.clock.Lineage;
 import tideline.clock.Verdict;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.record.Write;
@@ -23,7 +23,7 @@ final class StubUploader implements AutoCloseable {
     private long messages;
     private long writesSent;
 
-    StubUploader(Testbed testbed, HistoryBuilder past, ReplicaProcess depot, String name)
+    StubUploader(Testbed testbed, DepotHistory past, ReplicaProcess depot, String name)
             throws IOException, InterruptedException {
         this.lineage = past.lineage();
         this.peer = new StubTrain(testbed, name);

@@ -9,7 +9,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.Testbed;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.fleet.ReplicaProcess;
@@ -41,12 +41,12 @@ public final class LocalWritesBench extends Benchmark {
     @Override
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         if (held > 0) {
-            try (HistoryBuilder past = new HistoryBuilder(testbed, held)) {
+            try (DepotHistory past = new DepotHistory(testbed, held)) {
                 past.logged(held);
                 past.leaveWith(CatchUpRun.names(1));
             }
         }
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT);
         Train train = testbed.train(depot);
         train.link().heal();
         testbed.startAll();

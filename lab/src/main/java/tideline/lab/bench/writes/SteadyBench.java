@@ -8,7 +8,7 @@ import tideline.lab.bench.harness.AgreementCheck;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
-import tideline.lab.bench.harness.HistoryBuilder;
+import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LagProbe;
 import tideline.lab.bench.harness.LinkOptions;
 import tideline.lab.bench.harness.Testbed;
@@ -51,7 +51,7 @@ public final class SteadyBench extends Benchmark {
 
     @Override
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
-        HistoryBuilder past = new HistoryBuilder(testbed, held);
+        DepotHistory past = new DepotHistory(testbed, held);
         try (past) {
             if (preload) {
                 past.preload();
@@ -59,7 +59,7 @@ public final class SteadyBench extends Benchmark {
             past.logged(held);
             past.leaveWith(CatchUpRun.names(1));
         }
-        ReplicaProcess depot = testbed.depot(HistoryBuilder.DEPOT, "--log-retention", retention);
+        ReplicaProcess depot = testbed.depot(DepotHistory.DEPOT, "--log-retention", retention);
         Train train = testbed.train(depot, "--log-retention", retention);
         train.link().shape(link.shape());
         train.link().heal();

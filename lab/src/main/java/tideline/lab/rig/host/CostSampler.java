@@ -28,14 +28,14 @@ final class CostSampler {
 
     private final RunContext context;
     private final HostedReplica member;
-    private final LoadClient writer;
+    private final WriteClient writer;
     private final ReadClient reader;
     private final Semaphore nudges = new Semaphore(0);
     private int startsSeen;
     private Counts ofEarlierProcesses = Counts.ZERO;
     private Counts total = Counts.ZERO;
 
-    CostSampler(RunContext context, HostedReplica member, LoadClient writer, ReadClient reader) {
+    CostSampler(RunContext context, HostedReplica member, WriteClient writer, ReadClient reader) {
         this.context = context;
         this.member = member;
         this.writer = writer;

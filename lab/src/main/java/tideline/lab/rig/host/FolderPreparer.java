@@ -2,14 +2,11 @@ package tideline.lab.rig.host;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.prepare.HistoryArchive;
 import tideline.lab.prepare.HistoryReplay;
-import tideline.lab.prepare.PreparedFolder;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.workload.Workload;
 import tideline.sync.model.Role;
@@ -17,12 +14,9 @@ import tideline.sync.model.Role;
 /** Fills a host's folders from a recorded history, so that a run begins with real data and trains hours behind. */
 public final class FolderPreparer {
     private final HistoryArchive archive;
-    private final @Nullable Path logs;
 
-    /** @param logs a folder on a second disk for the replicas' logs of writes, or null */
-    public FolderPreparer(URI history, @Nullable Path logs) throws IOException, InterruptedException {
+    public FolderPreparer(URI history) throws IOException, InterruptedException {
         this.archive = new HistoryArchive(history);
-        this.logs = logs;
     }
 
     Workload workload() {
@@ -37,9 +31,6 @@ public final class FolderPreparer {
         for (HostedReplica member : members) {
             ReplicaSpec spec = member.process().spec();
             member.process().wipe();
-            if (logs != null) {
-                PreparedFolder.createWithLogIn(spec.data(), spec.name(), logs.resolve(spec.name()));
-            }
             if (spec.role() == Role.DEPOT) {
                 replay.depot(spec.data(), spec.name(), historyEndMillis);
             } else {

@@ -3,8 +3,6 @@ package tideline.lab.rig.host;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -81,8 +79,10 @@ public record Placement(
                 .withPeers(addressesOf(links, Role.DEPOT))
                 .withNeighbours(addressesOf(links, Role.TRAIN))
                 .withFlags(scenario.serveFlags().toArray(String[]::new))
-                .withFlags(tlsFlags(name))
                 .withJavaOptions(scenario.javaOptions().toArray(String[]::new));
+        if (authority != null) {
+            spec = spec.withTls(authority);
+        }
         // In a real fleet no train takes cores from a depot, or from the network that the rig's proxies stand for.
         return spec.role() == Role.TRAIN ? spec.yielding() : spec;
     }
@@ -92,18 +92,5 @@ public record Placement(
                 .filter(link -> Layout.role(link.peer()) == peers)
                 .map(link -> link.proxy().address())
                 .toList();
-    }
-
-    private String[] tlsFlags(String name) throws IOException {
-        if (authority == null) {
-            return new String[0];
-        }
-        try {
-            return new String[] {
-                "--tls", authority.issue(name, List.of(), Duration.ofDays(1)).toString()
-            };
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot issue a certificate to " + name, e);
-        }
     }
 }

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import tideline.lab.measure.Job;
+import tideline.lab.measure.Parallel;
 import tideline.lab.rig.check.ConvergenceCheck;
 import tideline.lab.rig.history.Entry;
 import tideline.lab.rig.history.Entry.Did;
@@ -106,11 +108,7 @@ public final class RigHost implements AutoCloseable {
         }
     }
 
-    private interface Start {
-        void of(HostedReplica member) throws IOException, InterruptedException;
-    }
-
-    private void startAll(Start start) throws IOException, InterruptedException {
+    private void startAll(Parallel.Action<HostedReplica> start) throws IOException, InterruptedException {
         progress.println("Starting " + members.size() + " replicas");
         Semaphore cores = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
         try (TaskGroup tasks = new TaskGroup()) {
@@ -118,7 +116,7 @@ public final class RigHost implements AutoCloseable {
                 cores.acquire();
                 tasks.start(() -> {
                     try {
-                        start.of(member);
+                        start.apply(member);
                     } finally {
                         cores.release();
                     }
@@ -145,12 +143,12 @@ public final class RigHost implements AutoCloseable {
                 ? preparer.workload()
                 : new Workload(context.run().seed(), scenario.load().assets());
         List<String> everyone = scenario.layout().replicas();
-        List<TaskGroup.Task> endings = new ArrayList<>();
+        List<Job> endings = new ArrayList<>();
         try (TaskGroup tasks = new TaskGroup()) {
             tasks.startEndless(() -> HostMachine.keepSampling(context, placement.name()));
             for (HostedReplica member : members) {
                 FaultInjector injector = new FaultInjector(context, member);
-                LoadClient writer = new LoadClient(context, member, workload);
+                WriteClient writer = new WriteClient(context, member, workload);
                 ReadClient reader = new ReadClient(context, member);
                 CostSampler sampler = new CostSampler(context, member, writer, reader);
                 tasks.start(() -> injector.playLinks(from, Long.MAX_VALUE));

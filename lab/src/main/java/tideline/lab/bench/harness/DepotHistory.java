@@ -11,15 +11,15 @@ import tideline.clock.Lineage;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.lab.measure.Progress;
-import tideline.lab.prepare.BlockEncoder;
+import tideline.lab.prepare.HistoryBuilder;
 import tideline.lab.prepare.PreparedFolder;
-import tideline.lab.workload.Preload;
 import tideline.lab.workload.Workload;
 import tideline.lab.workload.WriteHistory;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.block.Block;
 
 /**
  * Builds hours of a depot's history in seconds, by handing a fleet's writes straight to its log and store.
@@ -27,37 +27,34 @@ import tideline.record.Write;
  * <p>It leaves what a running depot would have: arrival times at 30,000 writes a second up to the present, in blocks of
  * the size that repacking makes. The small blocks of a live log's end come from the writes that then go on.
  */
-public final class HistoryBuilder implements AutoCloseable {
+public final class DepotHistory implements AutoCloseable {
     public static final String DEPOT = "depot-0";
 
     private final Testbed testbed;
-    private final Lineage lineage = new Lineage();
-    private final WriteHistory history;
-    private final int stretchWrites;
+    private final HistoryBuilder builder;
     private final PreparedFolder folder;
-    private final BlockEncoder encoder;
+    private long writesTaken;
 
     /** @param writes how many there will be, so that the last of them can arrive about now */
-    public HistoryBuilder(Testbed testbed, long writes) throws IOException {
+    public DepotHistory(Testbed testbed, long writes) throws IOException {
         this.testbed = testbed;
         long startMillis = System.currentTimeMillis() - writes * 1000 / Workload.WRITES_PER_SECOND;
-        this.history = new WriteHistory(testbed.workload(), Workload.WRITERS, lineage, startMillis);
-        this.stretchWrites = BlockEncoder.stretchWrites(testbed.workload().shape());
-        this.encoder = new BlockEncoder(lineage, testbed.oracle());
-        this.folder = new PreparedFolder(testbed.folderOf(DEPOT), DEPOT, lineage);
+        this.builder =
+                new HistoryBuilder(testbed.workload(), testbed.oracle(), startMillis, Workload.WRITES_PER_SECOND);
+        this.folder = new PreparedFolder(testbed.folderOf(DEPOT), DEPOT, builder.lineage());
     }
 
     public long nowMillis() {
-        return history.nowMillis();
+        return history().nowMillis();
     }
 
     /** For carrying on where the past ends. */
     public WriteHistory history() {
-        return history;
+        return builder.history();
     }
 
     public Lineage lineage() {
-        return lineage;
+        return builder.lineage();
     }
 
     /** All that the depot holds so far. */
@@ -67,46 +64,42 @@ public final class HistoryBuilder implements AutoCloseable {
 
     /** Loads every asset, so long ago that the log no longer has it. */
     public void preload() throws IOException, InterruptedException {
-        Preload preload = new Preload(testbed.workload(), lineage, history.nowMillis() - 1000);
-        run(testbed.workload().assets(), false, preload::next);
+        run(testbed.workload().assets(), false, builder.preloadOfAssets()::next);
     }
 
     /** As {@link #preload}, for every defect in place of every asset. */
     public void preloadDefects() throws IOException, InterruptedException {
-        Preload preload = Preload.ofDefects(testbed.workload(), lineage, history.nowMillis() - 1000);
-        history.followPreloadOfDefects(preload);
-        run(testbed.workload().defects(), false, preload::next);
+        run(testbed.workload().defects(), false, builder.preloadOfDefects()::next);
     }
 
     /** Writes that are still in the log. */
     public void logged(long writes) throws IOException, InterruptedException {
-        run(writes, true, history::next);
+        run(writes, true, history()::next);
     }
 
     /** Writes that the log has since dropped. */
     public void truncated(long writes) throws IOException, InterruptedException {
-        run(writes, false, history::next);
+        run(writes, false, history()::next);
     }
 
     public void restartEveryWriter(int times) throws IOException, InterruptedException {
         for (int i = 0; i < times; i++) {
-            submit(history.restartEveryWriter(), true);
-            Progress.update("restarted every writer %,d times", i);
+            builder.add(history().restartEveryWriter(), sink(true));
         }
-        encoder.deliverAll();
+        builder.deliverAll();
     }
 
     /** The only write of a writer that is never heard of again. */
     public void oneWriteBy(String writer) throws IOException, InterruptedException {
         Clock clock = new Clock(testbed.workload().seed(), writer, List.of());
-        lineage.add(clock);
-        long stamp = Stamps.next(0, history.nowMillis());
+        lineage().add(clock);
+        long stamp = Stamps.next(0, history().nowMillis());
         Key key = new Key("probes", writer);
         Write write = new Write(new Tag(clock.id(), 1), stamp, Op.PUT, Merge.LATEST, key, List.of(), List.of());
         // Among other writes, since repacking would not have left it a block of its own.
-        Supplier<List<Write>> others = history.next(stretchWrites);
-        submit(() -> Stream.concat(others.get().stream(), Stream.of(write)).toList(), true);
-        encoder.deliverAll();
+        Supplier<List<Write>> others = history().next(builder.stretchWrites());
+        builder.add(() -> Stream.concat(others.get().stream(), Stream.of(write)).toList(), sink(true));
+        builder.deliverAll();
     }
 
     /** Does the compaction that a running depot would have done by now. */
@@ -131,23 +124,21 @@ public final class HistoryBuilder implements AutoCloseable {
 
     private void run(long writes, boolean logged, IntFunction<Supplier<List<Write>>> stretches)
             throws IOException, InterruptedException {
-        for (long done = 0; done < writes; done += stretchWrites) {
-            submit(stretches.apply((int) Math.min(stretchWrites, writes - done)), logged);
-            Progress.update("prepared %,d of %,d writes", done, writes);
-        }
-        encoder.deliverAll();
+        builder.add(writes, stretches, sink(logged));
+        builder.deliverAll();
         if (!logged) {
             folder.cutLog();
         }
     }
 
-    private void submit(Supplier<List<Write>> stretch, boolean logged) throws IOException, InterruptedException {
-        long arrivalMillis = history.nowMillis();
-        encoder.submit(stretch, blocks -> {
+    private HistoryBuilder.Sink sink(boolean logged) {
+        return (blocks, arrivalMillis) -> {
             if (logged) {
                 folder.log(blocks, arrivalMillis);
             }
             folder.apply(blocks);
-        });
+            writesTaken += blocks.stream().mapToLong(Block::writeCount).sum();
+            Progress.update("prepared %,d writes", writesTaken);
+        };
     }
 }

@@ -1,27 +1,24 @@
 package tideline.lab.rig.host;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongFunction;
 import tideline.lab.rig.history.Entry.Ended;
 import tideline.lab.rig.history.Entry.Request;
 import tideline.lab.rig.history.Entry.Saved;
 import tideline.lab.rig.host.RecordingCaller.Reply;
 import tideline.lab.rig.scenario.Scenario;
-import tideline.lab.workload.Ndjson;
+import tideline.lab.workload.LoadGenerator;
 import tideline.lab.workload.Workload;
 import tideline.record.Edit;
 
-/**
- * The one client that writes to a replica. It sends a batch at a time, so that the order of its writes is known, and
- * makes up for a slow answer with a larger batch, so that the replica cannot slow the load down.
- */
-final class LoadClient {
-    private static final int MAX_BATCH_WRITES = 5_000;
+/** The one client that writes to a replica. It adds the rig's markers to the load, and records what was saved. */
+final class WriteClient {
+
     private static final long BEACON_EVERY_MILLIS = 100;
     private static final String CONFIRMED = "?wait_for=peer&timeout=1s";
 
@@ -31,14 +28,13 @@ final class LoadClient {
     private final RecordingCaller caller;
     private final Workload workload;
     private final int writers;
-    private final LongFunction<Edit> edits;
-    private final double writesPerMilli;
+    private final LoadGenerator generator;
     private final boolean isBeacon;
     private final LongAdder saved = new LongAdder();
     private int lastProbe;
     private int nextAssetToLoad;
 
-    LoadClient(RunContext context, HostedReplica member, Workload workload) {
+    WriteClient(RunContext context, HostedReplica member, Workload workload) {
         this.context = context;
         this.member = member;
         this.load = context.scenario().load();
@@ -48,30 +44,22 @@ final class LoadClient {
         this.writers = context.scenario().layout().replicas().size();
         this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
         // A history's writers have used the first numbers, and the same number would make the same edits again.
-        this.edits = workload.writer(context.scenario().startsFromHistory() ? Workload.WRITERS + index : index)::next;
-        this.writesPerMilli = load.writesPerSecond() / 1e3 * context.scenario().shareOfRate(member.name());
+        this.generator =
+                new LoadGenerator(workload, context.scenario().startsFromHistory() ? Workload.WRITERS + index : index);
         this.isBeacon = context.markers().isBeacon(member.name());
         this.lastProbe = probeAt(context.now());
     }
 
-    void writeUntilTheEnd() throws InterruptedException {
+    void writeUntilTheEnd() throws IOException, InterruptedException {
+        long start = context.run().startEpochMillis();
         long everyMillis = isBeacon ? Math.min(BEACON_EVERY_MILLIS, load.batchEveryMillis()) : load.batchEveryMillis();
-        long last = Math.max(0, context.now());
-        long next = last + ThreadLocalRandom.current().nextLong(everyMillis);
         // A train first makes the writes of the time that it has been away.
-        double owed = context.scenario().gapMinutes().getOrDefault(member.name(), 0) * 60_000 * writesPerMilli;
-        while (next < load.durationMillis()) {
-            context.sleepUntil(next);
-            long now = context.now();
-            owed = member.isUp() ? owed + (now - last) * writesPerMilli : 0;
-            last = now;
-            int writes = (int) Math.min(owed, MAX_BATCH_WRITES);
-            owed -= writes;
-            if (member.isUp()) {
-                send(writes, now);
-            }
-            next = Math.max(next + everyMillis, context.now());
-        }
+        long awayMillis = context.scenario().gapMinutes().getOrDefault(member.name(), 0) * 60_000L;
+        generator.sendInOrder(
+                load.writesPerSecond() / 1e3 * context.scenario().shareOfRate(member.name()),
+                new LoadGenerator.Schedule(start, start + load.durationMillis(), everyMillis, awayMillis),
+                member::isUp,
+                (edits, madeMillis) -> send(edits, madeMillis - start));
     }
 
     void writeEnd() throws InterruptedException {
@@ -87,11 +75,8 @@ final class LoadClient {
         return caller;
     }
 
-    private void send(int writes, long now) throws InterruptedException {
-        List<Edit> batch = new ArrayList<>();
-        for (int i = 0; i < writes; i++) {
-            batch.add(edits.apply(System.currentTimeMillis()));
-        }
+    private void send(List<Edit> edits, long now) throws InterruptedException {
+        List<Edit> batch = new ArrayList<>(edits);
         preload(batch, now);
         if (isBeacon) {
             batch.add(MarkerRecords.beacon(member.name(), now));
@@ -111,13 +96,13 @@ final class LoadClient {
     /** The writers take the assets in turn. */
     private void preload(List<Edit> batch, long now) {
         long due = Math.min(load.assets(), load.assets() * now / Math.max(1, load.preloadMillis()));
-        for (; nextAssetToLoad < due && batch.size() < MAX_BATCH_WRITES; nextAssetToLoad += writers) {
+        for (; nextAssetToLoad < due && batch.size() < LoadGenerator.MAX_BATCH_WRITES; nextAssetToLoad += writers) {
             batch.add(workload.preloaded(nextAssetToLoad, System.currentTimeMillis()));
         }
     }
 
     private Optional<Reply> post(List<Edit> batch, String query) throws InterruptedException {
-        return caller.call(() -> member.api().batch(Ndjson.batch(batch), query), reply -> {
+        return caller.call(() -> member.api().batch(batch, query), reply -> {
             int tags = reply.json().required("tags").size();
             if (tags != batch.size()) {
                 throw new IllegalArgumentException(tags + " tags for " + batch.size() + " writes");
