@@ -18,7 +18,7 @@ public final class Latencies {
         return micros.getTotalCount();
     }
 
-    public synchronized double millisAt(double percentile) {
+    synchronized double millisAt(double percentile) {
         return micros.getValueAtPercentile(percentile) / 1e3;
     }
 

@@ -49,7 +49,7 @@ public final class Workload {
     }
 
     /** Draws who writes next, in the proportions of {@link #shareOf}. */
-    public static int drawWriter(RandomGenerator random, int writers) {
+    static int drawWriter(RandomGenerator random, int writers) {
         int busy = Math.ceilDiv(writers, 10);
         if (writers == 1 || random.nextBoolean()) {
             return 10 * random.nextInt(busy);
@@ -69,7 +69,7 @@ public final class Workload {
     }
 
     /** The put of a defect that was logged at some time in the year before. */
-    public Edit preloadedDefect(int defect, long wallMillis) {
+    Edit preloadedDefect(int defect, long wallMillis) {
         RandomGenerator random = random(-1L - defect);
         long loggedMillis = wallMillis - random.nextLong(Duration.ofDays(365).toMillis());
         return bodies.edit(new CrewAction(CrewAction.Kind.PUT_DEFECT, defect), random, loggedMillis);

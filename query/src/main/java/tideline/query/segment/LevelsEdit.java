@@ -29,7 +29,7 @@ public final class LevelsEdit implements AutoCloseable {
         return new SegmentBuilder(dictionaryCount, maxHeapBytes, this::add);
     }
 
-    public synchronized boolean hasNewSegments() {
+    synchronized boolean hasNewSegments() {
         return !added.isEmpty();
     }
 

@@ -12,7 +12,7 @@ import tideline.store.api.StoreDamagedException;
  * Looks over RocksDB's list of files before RocksDB does. Version 11.8 trusts a record's type before its checksum, and
  * spins for ever in {@code open} if a flipped bit has made that one of the types for recycled files.
  */
-public final class ManifestCheck {
+final class ManifestCheck {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 7;
     private static final int LAST_ORDINARY_TYPE = 4;

@@ -12,7 +12,7 @@ import tideline.sync.wire.Message.ReclaimedMap;
  * What one link tells the {@link Reclaimer}, and its peer's. A depot sends a train its reclaimed map, which the train
  * must not pass, and the train answers with its newest map, which a streaming link otherwise never carries.
  */
-public final class ReclaimExchange {
+final class ReclaimExchange {
     /** A map takes tens of kilobytes, which a link that comes and goes has better uses for. */
     private static final long SETTLED_MILLIS = 5_000;
 

@@ -155,7 +155,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         return wanted;
     }
 
-    public boolean isWantedByPeer() {
+    boolean isWantedByPeer() {
         return heard.status() instanceof PeerStatus status && status.wantsStream();
     }
 

@@ -82,7 +82,7 @@ public final class CatchUpDeadlines {
     }
 
     /** Positions mean nothing without a stream. */
-    public void forgetPositions() {
+    void forgetPositions() {
         positions.clear();
     }
 
