@@ -12,8 +12,8 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 
 /**
- * The lineage on disk, which outlives the blocks that brought it. It may lag behind the open segment, whose blocks
- * carry their own openings. For one thread at a time.
+ * The lineage on disk, which outlives the blocks that brought it. The first release let it lag behind the open
+ * segment, whose blocks carry their own openings. For one thread at a time.
  */
 final class LineageFile implements AutoCloseable {
     static final String NAME = "lineage";

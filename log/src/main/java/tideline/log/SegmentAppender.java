@@ -105,6 +105,9 @@ final class SegmentAppender implements AutoCloseable {
         if (!open().isEmpty() && openFile.end() + moreBytes > limits.segmentBytes()) {
             startSegment(ClockMap.EMPTY);
         }
+        // The store may flush these writes, and is of no use without their clocks, so one bad block must not lose
+        // those.
+        lineageFile.save();
         openFile.commit(data, new ByteWriter().signedLong(wallMillis).toBytes());
 
         long position = open().end();
