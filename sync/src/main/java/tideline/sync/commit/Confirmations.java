@@ -16,8 +16,12 @@ import tideline.sync.wire.Peer;
 public final class Confirmations {
     private final Environment env;
     private ClockMap written;
-    private long salvagings;
+    private long reopenings;
     private ClockMap confirmed;
+
+    /** Writes that were confirmed, and that a depot has since been found to lack. */
+    private ClockMap doubted = ClockMap.EMPTY;
+
     private ClockMap onNeighbours = ClockMap.EMPTY;
     private ClockMap heldByDepots = ClockMap.EMPTY;
 
@@ -47,20 +51,15 @@ public final class Confirmations {
 
     /** The peer holds these writes of this replica's. */
     public void confirm(Peer peer, ClockMap own) {
-        if (!peer.isNeighbour()) {
-            confirm(own);
-        } else if (!own.isEmpty()) {
+        if (own.isEmpty()) {
+            return;
+        }
+        if (peer.isNeighbour()) {
             onNeighbours = onNeighbours.join(own, env.lineage());
-            env.changed();
-        }
-    }
-
-    /** A peer that is no neighbour holds these writes of this replica's. */
-    public void confirm(ClockMap own) {
-        if (!own.isEmpty()) {
+        } else {
             confirmed = confirmed.join(own, env.lineage());
-            env.changed();
         }
+        env.changed();
     }
 
     /** The peer holds all this. */
@@ -68,11 +67,13 @@ public final class Confirmations {
         confirm(peer, written.meet(held));
     }
 
-    /** A train's depot holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
+    /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
     public void keepOnly(CausalContext held) {
         if (!held.covers(confirmed)) {
+            doubted = doubted.join(confirmed, env.lineage());
             confirmed = confirmed.meet(held);
             written = ownPartOf(env.newest());
+            reopenings++;
         }
     }
 
@@ -90,9 +91,15 @@ public final class Confirmations {
      * a depot that lacked those could take its own only as a snapshot.
      */
     public boolean isSafe(ClockMap writes) {
-        return env.settings().hasNeighbours()
-                ? env.causalContext(heldByDepots).covers(writes)
-                : env.causalContext(confirmed).covers(ownPartOf(writes));
+        // Those that have left the log already gain nothing from it.
+        CausalContext settled = env.causalContext(confirmed);
+        settled.add(ownPartOf(env.log().extent().oldest()));
+        if (!env.settings().hasNeighbours()) {
+            return settled.covers(ownPartOf(writes));
+        }
+        // Neighbours go on saying that a depot holds what it has lost, so for those writes only its own word counts.
+        return env.causalContext(heldByDepots).covers(writes)
+                && settled.covers(doubted.meet(env.causalContext(writes)));
     }
 
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
@@ -107,14 +114,18 @@ public final class Confirmations {
         return map.writtenBy(env.name(), env.lineage());
     }
 
-    /** Counts the times that writes have come back from a damaged log. A peer may have had those all along. */
-    public long salvagings() {
-        return salvagings;
+    /** Counts the times that old writes have become unsent. A linked peer may have had those all along. */
+    public long reopenings() {
+        return reopenings;
     }
 
-    void tookBack(List<Block> salvaged) {
-        ownPartOf(salvaged).heads().forEach(this::wrote);
-        salvagings++;
+    /** This replica's own writes have come back from a damaged log, a neighbour or a snapshot, which prove nothing of now. */
+    public void tookBack(ClockMap own) {
+        if (!own.isEmpty()) {
+            written = written.join(own, env.lineage());
+            reopenings++;
+            env.changed();
+        }
     }
 
     void wrote(Tag last) {

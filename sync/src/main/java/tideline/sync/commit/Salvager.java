@@ -84,7 +84,7 @@ public final class Salvager {
             switch (outcome) {
                 case RemoteBatch.Logged logged -> {
                     placedThrough = logged.logEnd();
-                    confirmations.tookBack(logged.fresh());
+                    confirmations.tookBack(confirmations.ownPartOf(logged.fresh()));
                 }
                 case RemoteBatch.Rejected(String reason) ->
                     throw new IllegalStateException("a salvaged block was rejected: " + reason);

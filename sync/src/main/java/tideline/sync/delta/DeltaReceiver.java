@@ -253,6 +253,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
                 sampledWrites += Blocks.writeCount(fresh) + duplicates;
                 // These can only be writes that an old disk had lost, and the peer has just shown that it has them.
                 confirmations.confirm(peer, confirmations.ownPartOf(blocks));
+                if (peer.isNeighbour()) {
+                    confirmations.tookBack(confirmations.ownPartOf(fresh));
+                }
                 if (!closed) {
                     loggedThrough = arrival.through;
                     link.onLogged(arrival.through, logEnd);

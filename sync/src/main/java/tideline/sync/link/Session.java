@@ -80,8 +80,8 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     /** Whether this end wants the streams. */
     private boolean wanted;
 
-    /** The count of {@link Confirmations#salvagings} when the peer's map was last held against them. */
-    private long salvagingsSeen;
+    /** The count of {@link Confirmations#reopenings} when the peer's map was last held against them. */
+    private long reopeningsSeen;
 
     Session(
             Environment env,
@@ -107,7 +107,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
         told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
-        if (isOwnDepot()) {
+        if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
         }
         notePeerHolds(heard.announcement());
@@ -254,9 +254,8 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     }
 
     public void pump() {
-
-        if (salvagingsSeen != confirmations.salvagings()) {
-            salvagingsSeen = confirmations.salvagings();
+        if (reopeningsSeen != confirmations.reopenings()) {
+            reopeningsSeen = confirmations.reopenings();
             confirmations.confirm(link, heldByPeer());
         }
         revocations.pump();

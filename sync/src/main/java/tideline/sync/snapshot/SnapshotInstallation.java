@@ -213,7 +213,7 @@ public final class SnapshotInstallation {
     private Phase finish(Barrier barrier, boolean installed) {
         if (installed) {
             count(staged.isCompacted());
-            confirmations.confirm(confirmations.ownPartOf(staged.map()));
+            confirmations.tookBack(confirmations.ownPartOf(staged.map()));
             listener.onCaughtUp();
             staged.discard();
         }
