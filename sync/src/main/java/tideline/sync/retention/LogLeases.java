@@ -61,7 +61,8 @@ public final class LogLeases {
 
     /** The one that goes is the one that was renewed longest ago. */
     private void makeRoomFor(String holder) {
-        String name = holder.substring(0, holder.indexOf('/') + 1);
+        // The first release saved a name alone, with no process after it.
+        String name = holder.split("/", 2)[0] + "/";
         Map<String, Pin> namesakes = pins.subMap(name, name + Character.MAX_VALUE);
         if (namesakes.size() >= MOST_FOR_A_NAME) {
             pins.remove(
