@@ -35,6 +35,12 @@ class TopKeysTest {
         assertTrue(reads < 600, reads + " records were read again");
     }
 
+    /** Many then part from the anchor at one place and in one way, so their offset codes are equal. */
+    @Test
+    void valuesThatShareStartsOfManyLengthsStillSortExactly() {
+        assertSorts(500, 499, () -> "x".repeat(1_000 + random.nextInt(200)) + random.nextLong());
+    }
+
     private void assertSorts(int count, int limit, Supplier<String> texts) {
         Supplier<byte[]> values =
                 () -> JsonValue.parse(('"' + texts.get() + '"').getBytes(UTF_8)).key();
