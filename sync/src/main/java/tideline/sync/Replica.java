@@ -120,7 +120,7 @@ public final class Replica {
 
         fleet = new FleetMembership(env, saved);
         salvager = new Salvager(env, committer, applier, confirmations);
-        stateTracker = new ReplicaStateTracker(env, fleet, salvager, saved == null || saved.restoring());
+        stateTracker = new ReplicaStateTracker(env, fleet, depots, salvager, saved == null || saved.restoring());
         metadataSaver = new MetadataSaver(env, saved, this::metadata);
         reclaimer = new Reclaimer(env);
         scrubber = new Scrubber(env, logMaintenance);

@@ -10,10 +10,14 @@ import tideline.sync.wire.Message.Resume;
 
 /**
  * The other depots that a depot has lately been linked to, whoever dialled. They are saved in the {@link ReplicaMetadata}, since a
- * depot that restarts during a partition must still know whom it is missing. One is forgotten once this process has
- * gone without it for the log's retention. That is counted in running time, which no wrong wall clock can shorten.
+ * depot that restarts during a partition must still know whom it is missing. One is forgotten once this replica has
+ * gone without it for the log's retention. That is counted in running time, over all restarts, which no wrong wall clock
+ * can shorten.
  */
 public final class KnownDepots {
+    /** An absence is saved in so many steps of the retention, and a restart loses less than one. */
+    private static final int STEPS = 32;
+
     private record Sighting(int version, long atMillis, boolean isLinked) {}
 
     private final Environment env;
@@ -21,7 +25,9 @@ public final class KnownDepots {
 
     public KnownDepots(Environment env, List<KnownDepot> saved) {
         this.env = env;
-        saved.forEach(depot -> note(depot.name(), depot.version(), false));
+        for (KnownDepot depot : saved) {
+            byName.put(depot.name(), new Sighting(depot.version(), env.nowMillis() - depot.absentMillis(), false));
+        }
     }
 
     /** Called as a link comes up, and as it ends. */
@@ -38,6 +44,11 @@ public final class KnownDepots {
         return byName.values().stream().anyMatch(depot -> !depot.isLinked());
     }
 
+    /** False if none is known. */
+    public boolean areAllAbsent() {
+        return !byName.isEmpty() && byName.values().stream().noneMatch(Sighting::isLinked);
+    }
+
     /** An older one would take a snapshot from a train that had a compacted transfer, and force one on its own trains. */
     public boolean allKnowOfCompacting() {
         return byName.values().stream().allMatch(depot -> depot.version() >= Message.firstVersionWith(Resume.class));
@@ -45,7 +56,13 @@ public final class KnownDepots {
 
     public List<KnownDepot> all() {
         return byName.entrySet().stream()
-                .map(depot -> new KnownDepot(depot.getKey(), depot.getValue().version()))
+                .map(depot ->
+                        new KnownDepot(depot.getKey(), depot.getValue().version(), roughAbsence(depot.getValue())))
                 .toList();
+    }
+
+    private long roughAbsence(Sighting depot) {
+        long stepMillis = Math.max(1, env.log().limits().retentionMillis() / STEPS);
+        return depot.isLinked() ? 0 : (env.nowMillis() - depot.atMillis()) / stepMillis * stepMillis;
     }
 }

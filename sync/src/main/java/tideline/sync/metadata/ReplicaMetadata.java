@@ -31,7 +31,8 @@ public record ReplicaMetadata(
 
     public record Contact(String address, String name) {}
 
-    public record KnownDepot(String name, int version) {}
+    /** @param absentMillis roughly how long this replica has run without a link to it */
+    public record KnownDepot(String name, int version, long absentMillis) {}
 
     public record Lease(String holder, long position) {}
 
@@ -55,7 +56,7 @@ public record ReplicaMetadata(
                 in.list(_ -> new Lease(in.string(), in.varLong())),
                 in.remaining() == 0
                         ? List.of()
-                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE))));
+                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong())));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
@@ -69,7 +70,9 @@ public record ReplicaMetadata(
         out.list(contacts, (contact, _) -> out.string(contact.address()).string(contact.name()));
         confirmed.writeTo(out);
         out.list(leases, (lease, _) -> out.string(lease.holder()).varLong(lease.position()));
-        out.list(depots, (depot, _) -> out.string(depot.name()).varLong(depot.version()));
+        out.list(
+                depots,
+                (depot, _) -> out.string(depot.name()).varLong(depot.version()).varLong(depot.absentMillis()));
         disk.replace(FILE, ChecksummedFile.toBytes(out));
     }
 }

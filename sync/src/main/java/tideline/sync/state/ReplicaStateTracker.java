@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.sync.commit.Salvager;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.KnownDepots;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.wire.Message.Heartbeat;
@@ -56,6 +57,7 @@ public final class ReplicaStateTracker {
 
     private final Environment env;
     private final FleetMembership fleet;
+    private final KnownDepots fellows;
     private final Salvager salvager;
     private volatile Deadlines deadlines;
     private boolean needsRestoring;
@@ -63,9 +65,11 @@ public final class ReplicaStateTracker {
     private int newFleetRadius;
     private @Nullable Long currentAsOfMillis;
 
-    public ReplicaStateTracker(Environment env, FleetMembership fleet, Salvager salvager, boolean restoring) {
+    public ReplicaStateTracker(
+            Environment env, FleetMembership fleet, KnownDepots fellows, Salvager salvager, boolean restoring) {
         this.env = env;
         this.fleet = fleet;
+        this.fellows = fellows;
         this.salvager = salvager;
         boolean alone = env.settings().peers().isEmpty() && !env.settings().hasNeighbours();
         needsRestoring = restoring && !(isSoleDepot() && salvager.isComplete());
@@ -107,7 +111,9 @@ public final class ReplicaStateTracker {
     }
 
     public Report report() {
-        return new Report(state(), env.nowMillis() >= deadlines.offlineMillis(), newFleetRadius);
+        // A depot that only the others dial has no peers, and so is never offline.
+        boolean cutOff = env.nowMillis() >= deadlines.offlineMillis() || fellows.areAllAbsent();
+        return new Report(state(), cutOff, newFleetRadius);
     }
 
     /** @param linked all but those with neighbours, whose word says nothing about the fleet */
