@@ -342,7 +342,10 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private boolean mayStage(boolean belowCutoff) {
+        // A disk that hangs must not cost the source one scan after another.
+        boolean isBusyWithTheLast = !permit.isTaken() && staged.isWriting();
         return !peer.isNeighbour()
+                && !isBusyWithTheLast
                 && !installation.isUnderWay()
                 && installation.hasRoom()
                 && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));

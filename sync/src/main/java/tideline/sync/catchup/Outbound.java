@@ -220,6 +220,10 @@ public final class Outbound {
                 && delta.confirmedThrough() >= logPosition;
     }
 
+    public boolean isLate() {
+        return phase instanceof Sending(DeltaSender delta) && delta.isLate();
+    }
+
     public void noteLoggedFromPeer(long writes) {
         if (phase instanceof Sending(DeltaSender delta)) {
             delta.noteLoggedFromPeer(writes);

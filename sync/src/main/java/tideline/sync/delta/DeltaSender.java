@@ -129,6 +129,11 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         return hasBeenLive;
     }
 
+    /** Whether it is a live stream whose confirmations are late. */
+    public boolean isLate() {
+        return hasBeenLive && window.isLate(env.nowMillis());
+    }
+
     /** The peer holds all that the log has, or had, before this position. */
     public long confirmedThrough() {
         return confirmedThrough;

@@ -3,6 +3,7 @@ package tideline.sync.snapshot;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
+import tideline.sync.stream.StreamSender;
 
 /** One snapshot at its source, and who is using it. It is kept for a while after its last sender, to be resumed. */
 final class ServedSnapshot {
@@ -56,6 +57,10 @@ final class ServedSnapshot {
         return chunks.phase() == ChunkSource.Phase.COMPLETE;
     }
 
+    boolean isAbandoned() {
+        return chunks.phase() == ChunkSource.Phase.ABANDONED;
+    }
+
     /** A prepared one costs nothing to open again, and so each peer gets one that is cut to its own measure. */
     boolean isPrepared() {
         return chunks instanceof PreparedChunks;
@@ -75,7 +80,7 @@ final class ServedSnapshot {
 
     /** Whether the log still reaches back to it. If not, a receiver would only need another. */
     boolean isUseful() {
-        return chunks.phase() != ChunkSource.Phase.ABANDONED && !env.isBelowCutoff(env.causalContext(scope.map()));
+        return !isAbandoned() && !env.isBelowCutoff(env.causalContext(scope.map()));
     }
 
     boolean suits(CausalContext held) {
@@ -84,7 +89,16 @@ final class ServedSnapshot {
 
     void retain(boolean resumesByKey) {
         senders++;
+        noteProgress();
         irreplaceable |= !resumesByKey;
+    }
+
+    void noteProgress() {
+        usedMillis = env.nowMillis();
+    }
+
+    boolean isBeingTaken() {
+        return senders > 0 && env.nowMillis() - usedMillis < StreamSender.STALL_MILLIS;
     }
 
     void release() {

@@ -84,10 +84,12 @@ public final class SnapshotPool {
         for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {
             // One that the log has left behind is finished for its takers, who can then share the next. Cut short, each
             // would need two scans of its own: one for the keys that it lacks, and one to bring the others level.
-            if (diskIsFull || (!snapshot.isUseful() && snapshot.isUnusedFor(0))) {
+            if (diskIsFull || (!snapshot.isUseful() && !snapshot.isBeingTaken())) {
                 snapshot.chunks().abandon();
             }
-            if (!snapshot.isUnusedFor(0) || snapshot.chunks().isBusy()) {
+            // One that is abandoned does not wait for its takers to leave, since a taker whose disk hangs never does.
+            if ((!snapshot.isUnusedFor(0) && !snapshot.isAbandoned())
+                    || snapshot.chunks().isBusy()) {
                 continue;
             }
             boolean hasExpired = snapshot.isPrepared()

@@ -102,7 +102,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
 
     @Override
     public void pump() {
-        if (!(phase instanceof Serving(var snapshot, var step)) || step != Step.READY || !hasRoom()) {
+        if (!(phase instanceof Serving(var snapshot, var step)) || step != Step.READY || !hasRoom() || isStuck()) {
             return;
         }
         if (nextChunk < snapshot.chunks().count()) {
@@ -122,6 +122,9 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     public void onAck(long messages) {
         boolean accepted = !window.isOpen();
         noteProgress();
+        if (phase instanceof Serving serving) {
+            serving.snapshot().noteProgress();
+        }
         window.confirm(messages, env.nowMillis(), chunk -> confirmedChunks = chunk + 1);
         if (accepted) {
             renewLease();

@@ -51,6 +51,10 @@ public final class SendWindow<T> {
         return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES && unconfirmed.size() < MAX_MESSAGES;
     }
 
+    public boolean isLate(long nowMillis) {
+        return !unconfirmed.isEmpty() && nowMillis - unconfirmed.element().atMillis() > PROMPT_MILLIS;
+    }
+
     public long confirmedBytes() {
         return confirmedBytes;
     }

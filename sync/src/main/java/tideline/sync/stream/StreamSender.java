@@ -14,8 +14,8 @@ import tideline.sync.wire.Peer;
  * @param <T> what the sender wants to be reminded of when a message is confirmed
  */
 public abstract class StreamSender<T> implements BacklogSender {
-    /** A receiver that confirms nothing for this long stops renewing its lease. */
-    private static final long STALL_MILLIS = 300_000;
+    /** Nothing is kept for the sake of a receiver that has confirmed nothing for this long. */
+    public static final long STALL_MILLIS = 300_000;
 
     /** Where a stream goes, and the two things that it shares with all the others. */
     public record Outlet(Peer peer, long stream, UplinkScheduler scheduler, LogLeases leases) {}
@@ -72,6 +72,11 @@ public abstract class StreamSender<T> implements BacklogSender {
     @Override
     public final boolean isLimitedBySource() {
         return isReading() && window.isEmpty();
+    }
+
+    @Override
+    public final boolean awaitsConfirmation() {
+        return !window.hasRoom() && peer.isWritable();
     }
 
     protected final boolean hasRoom() {

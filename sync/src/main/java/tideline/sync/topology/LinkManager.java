@@ -26,6 +26,7 @@ import tideline.sync.model.Role;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.uplink.StreamCount;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.FleetNews;
@@ -151,8 +152,13 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return dialler.hasPeers() || table.sessions().stream().anyMatch(Session::isDepot);
     }
 
-    public int streamCount() {
-        return (int) table.sessions().stream().filter(Session::isStreaming).count();
+    public StreamCount streamCount() {
+        List<Session> streaming =
+                table.sessions().stream().filter(Session::isStreaming).toList();
+        long late = streaming.stream()
+                .filter(session -> session.outbound().isLate() && session.link().isAnswering())
+                .count();
+        return new StreamCount(streaming.size(), (int) late);
     }
 
     public List<ReplicaStatus.Link> describe() {

@@ -26,6 +26,11 @@ final class LinkMeter {
     /** One that fell behind with a crowd owes its gap to load, even once it is the last, and is not compacted for this long. */
     private static final long STRAGGLING_MILLIS = 300_000;
 
+    private static final double AS_FULL_FROM = 0.8;
+
+    /** The share of each period in {@link #crowdsRate}. Messages go out in lumps, so it is small. */
+    private static final double CROWDS_RATE_GAIN = 0.05;
+
     /** From one period to the next, which halves a peak in about half a minute. */
     private static final double PEAK_KEPT = 0.99;
 
@@ -54,6 +59,12 @@ final class LinkMeter {
     private long crowdedUntilMillis = Long.MIN_VALUE;
     private long urgentCrowdUntilMillis = Long.MIN_VALUE;
 
+    /** What the link carried while the last such crowd was filling it. */
+    private double crowdsRate;
+
+    /** Backlogs that take over a full link from a crowd have never had it to themselves, however steady their rates. */
+    private long stillFullUntilMillis = Long.MIN_VALUE;
+
     /** @param statedRate in bytes a second, or 0 if the operator gave none */
     LinkMeter(LongSupplier sentBytes, long statedRate, long nowMillis) {
         this.statedRate = statedRate;
@@ -69,8 +80,7 @@ final class LinkMeter {
         draining.put(backlog.sender.peer().name(), backlog);
     }
 
-    /** @param keepingUp how many live streams are not among the scheduled */
-    void endPeriod(List<ScheduledBacklog> scheduled, int keepingUp, long nowMillis) {
+    void endPeriod(List<ScheduledBacklog> scheduled, StreamCount streams, long nowMillis) {
         long periodMillis = Math.max(1, nowMillis - periodStartMillis);
         long sent = sentBytes.getAsLong() - periodStartSentBytes;
         sentBytesPerSecond = (2 * sentBytesPerSecond + 1000 * sent / periodMillis) / 3;
@@ -95,10 +105,7 @@ final class LinkMeter {
         if (scheduled.size() > 1 && backlogs.isCrowded()) {
             crowdedUntilMillis = nowMillis + DOUBT_MILLIS;
         }
-        // A few that lag on weak links of their own, while most keep up, say nothing of the depot's.
-        if (urgentStreams >= URGENT_CROWD && (urgentStreams > keepingUp || 2 * urgentBytesPerSecond > peakSentRate)) {
-            urgentCrowdUntilMillis = nowMillis + DOUBT_MILLIS;
-        }
+        watchForCrowd(streams, scheduled.size(), nowMillis);
     }
 
     /** How many whole transfers should run beside the urgent streams. */
@@ -119,11 +126,12 @@ final class LinkMeter {
         if (periodStartMillis < urgentCrowdUntilMillis + (wasLive ? STRAGGLING_MILLIS : 0)) {
             return Math.max(measured, peakSentRate);
         }
-        boolean isInDoubt = periodStartMillis < crowdedUntilMillis || backlogs.isProbing();
+        boolean isStillFull = periodStartMillis < stillFullUntilMillis;
+        boolean isInDoubt = isStillFull || periodStartMillis < crowdedUntilMillis || backlogs.isProbing();
         if (!isInDoubt || FAR_BELOW * measured < backlogs.typicalRate()) {
             return measured;
         }
-        return Math.max(measured, backlogs.mayOneFillIt() ? peakSentRate : peakUncrowdedRate);
+        return Math.max(measured, isStillFull || backlogs.mayOneFillIt() ? peakSentRate : peakUncrowdedRate);
     }
 
     double uncrowdedRate() {
@@ -137,6 +145,22 @@ final class LinkMeter {
     /** Of everything, over the last few periods. */
     long sentBytesPerSecond() {
         return sentBytesPerSecond;
+    }
+
+    private void watchForCrowd(StreamCount streams, int scheduled, long nowMillis) {
+        // A stream leaves the schedule once it is near the log's end, and on a narrow link still fills it for a while.
+        int lagging = Math.max(urgentStreams, streams.late());
+        int keepingUp = streams.all() - scheduled - (lagging - urgentStreams);
+        // A few that lag on weak links of their own, while most keep up, say nothing of the depot's.
+        if (lagging >= URGENT_CROWD && (lagging > keepingUp || 2 * urgentBytesPerSecond > peakSentRate)) {
+            boolean isNew = nowMillis >= urgentCrowdUntilMillis;
+            crowdsRate += (isNew ? 1 : CROWDS_RATE_GAIN) * ((double) sentBytesPerSecond - crowdsRate);
+            urgentCrowdUntilMillis = nowMillis + DOUBT_MILLIS;
+        }
+        boolean isAsFull = scheduled > 1 && (double) sentBytesPerSecond > AS_FULL_FROM * crowdsRate;
+        if (isAsFull && nowMillis < Math.max(urgentCrowdUntilMillis, stillFullUntilMillis)) {
+            stillFullUntilMillis = Math.min(nowMillis + DOUBT_MILLIS, urgentCrowdUntilMillis + STRAGGLING_MILLIS);
+        }
     }
 
     private double capacity() {

@@ -15,6 +15,9 @@ final class ScheduledBacklog {
     /** From one period to the next, at least, so that a moment's stall does not let others in. */
     private static final double WEIGHT_KEPT = 0.6;
 
+    /** No more than heartbeats would weigh. */
+    private static final double STALLED_BELOW = 0.05;
+
     /** Long enough for a peer's measure of its link to rise to a new rate. */
     private static final long REMEASURING_MILLIS = 5_000;
 
@@ -78,6 +81,11 @@ final class ScheduledBacklog {
     /** Whether its receiver, and not any link, is what limits it. */
     boolean isLimitedByPeer() {
         return !wasHeldBack && sender.peer().arrived().isBusy();
+    }
+
+    /** Such as a train whose disk is full. It takes none of the link and none of this depot's memory. */
+    boolean isStalled() {
+        return weight < STALLED_BELOW && sender.awaitsConfirmation();
     }
 
     boolean isRunning() {

@@ -21,7 +21,7 @@ import tideline.sync.wire.Peer;
  * other depots, are <em>urgent</em>: they always run. A train holds nothing back, since it may upload the only copy.
  */
 public final class UplinkScheduler {
-    /** Each holds a message or two in memory. */
+    /** Each holds a message or two in memory, unless it has stalled. */
     private static final int MOST_RUNNING = 128;
 
     /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
@@ -93,14 +93,10 @@ public final class UplinkScheduler {
         }
     }
 
-    /**
-     * Called twice a second. Measures the period that has passed, and tells those that wait where they stand.
-     *
-     * @param streams how many the depot is sending, those that keep up included
-     */
-    public void tick(int streams) {
+    /** Called twice a second. Measures the period that has passed, and tells those that wait where they stand. */
+    public void tick(StreamCount streams) {
         long nowMillis = env.nowMillis();
-        link.endPeriod(ranked, streams - ranked.size(), nowMillis);
+        link.endPeriod(ranked, streams, nowMillis);
         interrupted.values().removeIf(each -> nowMillis - each.leftMillis() > AGE_KEPT_MILLIS);
         choose(ranked);
         int waiting = 0;
@@ -159,9 +155,11 @@ public final class UplinkScheduler {
         long nowMillis = env.nowMillis();
         // A delta that is longer than this will probably be compacted once it runs, and be shorter for it.
         double mostBytes = link.uncrowdedRate() * env.tuning().longestDeltaMillis() / 1000;
+        // Each is ranked once, since a rank reads the log, which other threads may change in the middle of the sort.
         ranked = backlogs.stream()
-                .sorted(Comparator.comparingDouble(
-                        backlog -> backlog.isUrgent() ? -1 : backlog.rank(nowMillis, mostBytes)))
+                .map(backlog -> Map.entry(backlog.isUrgent() ? -1 : backlog.rank(nowMillis, mostBytes), backlog))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
                 .toList();
         double room = link.room();
         int running = 0;
@@ -173,7 +171,7 @@ public final class UplinkScheduler {
             backlog.run(fits || backlog.isUrgent());
             if (!backlog.isUrgent()) {
                 room -= backlog.weight();
-                running += fits ? 1 : 0;
+                running += fits && !backlog.isStalled() ? 1 : 0;
             }
         }
     }

@@ -407,6 +407,33 @@ class DepotLinkTest extends Script {
         assertFalse(wasReported(ReplicaEvent.SwitchedToCompacted.class));
     }
 
+    /** Messages are so large for this link that stopping a backlog for a probe shows nothing. */
+    @RepeatedTest(SEEDS)
+    void backlogsThatTakeOverAFullLinkFromACrowdAreNotCompacted() {
+        returnBesideACrowd(3, 2);
+    }
+
+    /** A stream that is within so many writes of the end is no longer scheduled, but it fills the link as before. */
+    @RepeatedTest(SEEDS)
+    void aCrowdThatHasLeftTheScheduleStillFillsTheLink() {
+        returnBesideACrowd(1, 40);
+    }
+
+    private void returnBesideACrowd(int count, int liveWrites) {
+        gather(new SyncTuning(liveWrites, 40_000, 40_000, 0, 8, 4, 45_000, 0), "depot-1");
+        List<Machine> returning = storm.addTrains(count, "depot-1");
+        fleet.converge();
+        storm.leave(returning);
+        storm.miss(20);
+        storm.cap("depot-1", 50);
+        storm.miss(count == 1 ? 6 : 3);
+
+        storm.bringBack(returning, 0);
+        storm.awaitAllCurrent();
+
+        assertFalse(wasReported(ReplicaEvent.SwitchedToCompacted.class));
+    }
+
     private void gather(SyncTuning tuning, String... depots) {
         storm = new Storm(fleet, tuning);
         depot = fleet.at("depot-1");

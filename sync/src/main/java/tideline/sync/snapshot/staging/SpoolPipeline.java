@@ -70,6 +70,10 @@ final class SpoolPipeline {
         return rewind == null && !writing && !loading && unwritten.isEmpty();
     }
 
+    boolean isWriting() {
+        return writing;
+    }
+
     boolean isJoined() {
         return loaded.isJoined();
     }

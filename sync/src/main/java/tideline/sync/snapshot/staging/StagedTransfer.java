@@ -72,6 +72,11 @@ public final class StagedTransfer {
         return !rewinding && (!position.hasEndedAPass() || pipeline.isDrained());
     }
 
+    /** Whether some of it is still on its way to the disk. */
+    public boolean isWriting() {
+        return pipeline.isWriting();
+    }
+
     /** What a source must know to go on with it. */
     public TransferProgress progress() {
         return new TransferProgress(
