@@ -19,6 +19,18 @@ def abort(connection):
     connection.close()
 
 
+class Bottleneck:
+    """One rate that several links share on their way down, in order of arrival."""
+
+    def __init__(self, bytes_per_second):
+        self.bytes_per_second, self.free_at, self.lock = bytes_per_second, 0, threading.Lock()
+
+    def carry(self, count):
+        with self.lock:
+            self.free_at = through = max(self.free_at, time.time()) + count / self.bytes_per_second
+        time.sleep(max(0, through - time.time()))
+
+
 class Link:
     """`up` is the way from the dialler to its peer, and `down` the way back."""
 
@@ -26,6 +38,7 @@ class Link:
         self.target, self.on_change = target, on_change
         self.blocked, self.refusing, self.bytes_per_second = set(), False, None
         self.piece = 4096  # What a slow link passes at a time. A busy checker cannot keep a high rate with small pieces.
+        self.bottleneck = None
         self.carried = {"up": 0, "down": 0}
         self.sockets = []
         self.listener = socket.create_server((host, 0))
@@ -69,10 +82,12 @@ class Link:
 
     def _pump(self, source, sink, way):
         with contextlib.suppress(OSError):
-            while data := source.recv(self.piece if self.bytes_per_second else 65536):
+            while data := source.recv(self.piece if self.bytes_per_second or self.bottleneck else 65536):
                 self._wait_while_blocked(way)
                 if rate := self.bytes_per_second:
                     time.sleep(len(data) / rate)
+                if self.bottleneck and way == "down":
+                    self.bottleneck.carry(len(data))
                 if self.refusing:
                     break
                 self.carried[way] += len(data)

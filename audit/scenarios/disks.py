@@ -8,8 +8,11 @@ import time
 from harness.data import fill, mark
 from harness.fleet import command, until
 from harness.link import spawn
+from harness.load import Load
 from harness.trial import scenario
 from harness.web import line, ndjson
+from scenarios.faults import injure, judge, recovered
+from scenarios.long_gaps import part, two_depots
 
 MOUNT_TMPFS = ["mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs"]
 
@@ -137,3 +140,38 @@ def flipped_bits_and_backups(trial):
     trial.check("backup", train.start().get("/v1/export").raw == truth, "a restored replica differs from its backup")
     fleet.heal()
     trial.converges("a restore")
+
+
+@scenario(seconds=120)
+def damaged_logs_with_unsent_writes(trial):
+    """Three trains have their only copies in their stores, so each sends a round of snapshots through the fleet."""
+    fleet, random = trial.fleet, trial.random
+    depots = two_depots(fleet)
+    trains = [fleet.train(f"train-{n}").dials(depots[n % 2]) for n in range(5)]
+    fleet.start()
+    load, damaged = Load(trial), trains[:3]
+    part(*damaged)
+    for train in damaged:
+        fill(train, train.label, 4000, random, 500)
+        train.kill(signal.SIGTERM)  # Which flushes the store. What is damaged before that may be lost.
+        victim = max((train.data / "log").glob("0*"))
+        with open(victim, "r+b") as file:
+            file.seek(random.randrange(len(victim.read_bytes().rstrip(b"\0")) // 2))
+            file.write(random.randbytes(64))
+        train.start()
+        trial.check("checker", (train.data / "salvage").exists(), f"{train.label} did not set its log aside")
+    for train, depot in zip(damaged, itertools.cycle(depots)):
+        link = train.links[depot]
+        link.piece, carried = 32768, link.carried["up"]
+        link.heal(500_000)
+        until(lambda: link.carried["up"] > carried + 700_000, 20)
+        victim = random.choice([train, *depots])
+        victim.kill()
+        victim.start()
+    injure(trial, 15)
+    recovered(trial, "three damaged logs")
+    judge(trial, load, "a chain of snapshots", fleet.replicas)
+    for replica, train in itertools.product(fleet.replicas, damaged):
+        trial.equal("durability", len(replica.get(f"/v1/records/{train.label}?limit=10000").json["records"]), 4000,
+                    f"the unsent records of {train.label} on {replica.label}")
+    trial.check("checker", any(replica.status()["received"]["snapshots"] for replica in fleet.replicas), "nobody took a snapshot")

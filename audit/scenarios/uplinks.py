@@ -1,10 +1,11 @@
 """Trains that return together to a depot whose own link is the narrow one."""
+import functools
 import time
 
 from harness.data import fill, mark
 from harness.expect import never_current_without
 from harness.fleet import until
-from harness.link import spawn
+from harness.link import Bottleneck, spawn
 from harness.overwrites import Overwrites
 from harness.trial import scenario
 from scenarios.long_gaps import part
@@ -21,10 +22,10 @@ def sent_by(depot, trains):
     return sum(train.links[depot].carried["down"] for train in trains)
 
 
-def returning_together(trial, trouble):
+def returning_together(trial, trouble, stated=True):
     """Alone, each gap would take 12 s. Shared, they take over the 45 s beyond which a slow link's would come compacted."""
     fleet = trial.fleet
-    depot = fleet.depot("depot", *UPLINK)
+    depot = fleet.depot("depot", *UPLINK if stated else ())
     live, *trains = [fleet.train(f"train-{n}").dials(depot) for n in range(7)]
     fleet.start()
     part(*trains)
@@ -32,6 +33,9 @@ def returning_together(trial, trouble):
     assets.write(24000)
     live.shows(mark(depot, "end"))
     uploads = [fill(train, train.label, 200, trial.random) for train in trains]
+    narrow = None if stated else Bottleneck(BYTES_PER_SECOND)
+    for train in live, *trains:
+        train.links[depot].bottleneck = narrow
     began, before = time.time(), sent_by(depot, fleet.replicas[1:])
     fleet.heal()
     assets.go_on(*trains[:2])
@@ -44,7 +48,7 @@ def returning_together(trial, trouble):
     for watcher in watchers:
         watcher.join()
     allowed = (time.time() - began + 1) * BYTES_PER_SECOND
-    trial.check("uplink", (sent := sent_by(depot, fleet.replicas[1:]) - before) <= allowed, f"{sent} bytes, where {allowed:.0f} were allowed")
+    trial.check("uplink" if stated else "checker", (sent := sent_by(depot, fleet.replicas[1:]) - before) <= allowed, f"{sent} bytes, where {allowed:.0f} were allowed")
     assets.stop()
     trial.converges("a queue")
     assets.judge(fleet.replicas)
@@ -53,17 +57,33 @@ def returning_together(trial, trouble):
         trial.equal("queue", (received["compacted"], received["snapshots"]), (0, 0), f"compacted transfers and snapshots on {train.label}")
 
 
+def look_on(trial, depot, trains, going, live):
+    while going():
+        for train in filter(place, trains):
+            answer = train.call("PUT", "/v1/records/marks/queued?wait_for=peer&timeout=5s", {})
+            trial.equal("queue", answer.status, 200, f"wait_for=peer on {train.label}, which is queued")
+        trial.check("queue", live.shows(mark(depot, "live"), 5), "a live stream lags by over 5 s")
+        trial.equal("queue", [train.label for train in (live, *trains) if train.state() == "offline"], [], "offline trains")
+        time.sleep(1)
+
+
 @scenario(seconds=120)
 def a_queue_at_the_depot(trial):
-    def look_on(depot, trains, going, live):
-        while going():
-            for train in filter(place, trains):
-                answer = train.call("PUT", "/v1/records/marks/queued?wait_for=peer&timeout=5s", {})
-                trial.equal("queue", answer.status, 200, f"wait_for=peer on {train.label}, which is queued")
-            trial.check("queue", live.shows(mark(depot, "live"), 5), "a live stream lags by over 5 s")
-            trial.equal("queue", [train.label for train in (live, *trains) if train.state() == "offline"], [], "offline trains")
-            time.sleep(1)
-    returning_together(trial, look_on)
+    returning_together(trial, functools.partial(look_on, trial))
+
+
+@scenario(seconds=120)
+def a_queue_at_an_unstated_rate(trial):
+    """The same, but the proxies share the rate and nobody tells the depot. With equal shares, all would end together."""
+    def time_them(depot, trains, going, live):
+        began, waits = time.time(), []
+        timers = [spawn(lambda train=train: train.get("/v1/records/marks/end?wait_for=current&timeout=150s", timeout=180)
+                        and waits.append(round(time.time() - began))) for train in trains]
+        look_on(trial, depot, trains, going, live)
+        for timer in timers:
+            timer.join()
+        trial.check("queue", waits[2] < 0.8 * waits[-1], f"half were not current early: after {waits} s")
+    returning_together(trial, time_them, stated=False)
 
 
 @scenario(seconds=130)

@@ -1,10 +1,11 @@
 """Trains that serve each other as neighbours, with a depot in reach and without."""
+import collections
 import itertools
 import time
 
-from harness.data import SHORT, fill, mark
+from harness.data import SHORT, fill, has_left_the_log, mark
 from harness.expect import SLACK_SECONDS, becomes, never_current_without, stays
-from harness.fleet import until
+from harness.fleet import command, until
 from harness.link import spawn
 from harness.load import Load
 from harness.trial import scenario
@@ -13,13 +14,22 @@ from scenarios.faults import injure, judge, recovered
 from scenarios.long_gaps import two_depots
 
 
-def yard(fleet, depots, count, *flags):
+def yard(fleet, depots, count, *flags, prepare=lambda: None):
     """Each train names those after it, and the last names the first, as one needs the flag to accept the others."""
     trains = [fleet.train(f"train-{n}", *flags).dials(depots[n % len(depots)]) for n in range(count)]
     for one, other in [*itertools.combinations(trains, 2), (trains[-1], trains[0])]:
         one.dials(other)
+    prepare()
     fleet.start()
     return trains
+
+
+def certify(fleet):
+    certs = fleet.folder / "certs"
+    command("certs", "init", "--dir", certs)
+    command("certs", "issue", "--dir", certs, *(replica.name for replica in fleet.replicas))
+    for replica in fleet.replicas:
+        replica.flags += ["--tls", certs / replica.name]
 
 
 def depot_links(*trains):
@@ -155,3 +165,114 @@ def a_follower_at_a_restoring_depot(trial):
     stays(trial, "current", [follower], {"catching-up"}, 8, "its own depot is restoring")
     trial.fleet.heal()
     trial.converges("a follower's depot was wiped")
+
+
+@scenario(seconds=130)
+def a_large_yard_with_tls(trial):
+    """Seven trains need a tree of two levels. Those that others follow are killed, with a depot in reach and without."""
+    fleet = trial.fleet
+    depot = fleet.depot("depot")
+    trains = yard(fleet, [depot], 7, prepare=lambda: certify(fleet))
+
+    def children():
+        return collections.Counter(train.status().get("source") for train in trains)
+
+    def is_a_tree():
+        return mark(depot, "pulse") and (tree := children())["depot"] == 1 and None not in tree and max(tree.values()) <= 3
+
+    trial.check("neighbours", until(is_a_tree, 90, pause=0.5), f"no tree with three children at most: {children()}")
+    before = sum(link.carried["down"] for link in depot_links(*trains))
+    last = fill(depot, "bulk", 8000, trial.random, 500)
+    trial.check("neighbours", all(train.shows(last) for train in trains), "4 MB did not reach the yard")
+    crossed = sum(link.carried["down"] for link in depot_links(*trains)) - before
+    trial.check("neighbours", crossed < 6_000_000, f"4 MB took {crossed} bytes of the yard's link")
+    load = Load(trial)
+    load.threads += [spawn(audit_unsent, trial, load, train, [depot]) for train in trains]
+    for turn in range(6):
+        for link in depot_links(*trains) if turn == 3 else []:
+            link.black_hole()
+        tree = children()
+        parents = [train for train in trains if tree[train.name]] or trains
+        victims = trial.random.sample(parents, min(len(parents), 1 + turn % 2))
+        for victim in victims:
+            victim.kill()
+        time.sleep(trial.random.uniform(1, 4))
+        for victim in victims:
+            victim.start()
+        time.sleep(3)
+    last = [mark(train, train.label) for train in trains]
+    trial.check("neighbours", all(train.shows(tag) for train in trains for tag in last), "writes did not cross in a tunnel")
+    depot_links(trial.random.choice(trains))[0].heal()
+    trial.check("neighbours", all(map(depot.shows, last)), "one train did not deliver the writes of all")
+    injure(trial, 10)
+    judge(trial, load, "kills in a large yard", fleet.replicas)
+    trial.equal("neighbours", depot.status()["received"]["snapshots"], 0, "snapshots that the depot took")
+
+
+@scenario(seconds=60)
+def a_train_that_lists_no_depot(trial):
+    """It was let into the fleet once. Now it has only a neighbour, which is current."""
+    fleet = trial.fleet
+    depot = fleet.depot("depot")
+    engine, carriage = yard(fleet, [depot], 2, prepare=lambda: certify(fleet))
+    first = mark(depot, "first")
+    carriage.shows(first)
+    carriage.kill()
+    carriage.links.pop(depot).cut()
+    load = Load(trial)
+    load.join(carriage.start())
+    load.threads.append(spawn(audit_unsent, trial, load, carriage, [depot]))
+    injure(trial, 20)
+    trial.check("neighbours", depot.shows(mark(carriage, "up")) and carriage.shows(mark(depot, "down")), "writes did not cross the neighbour")
+    trial.equal("current", carriage.get("/v1/clocks?wait_for=current&timeout=3s").status, 503, "wait_for=current with no depot")
+    load.stop()
+    trial.check("convergence", until(lambda: carriage.fingerprint() == depot.fingerprint(), 60, pause=0.5), "not identical in 60 s")
+    states = {event["state"] for event in fleet.history if event.get("replica") == carriage.label and event.get("status")}
+    trial.equal("offline", states, {"offline"}, "states of a train that lists no depot")
+    judge(trial, load, "faults beside a train with no depot", [depot, engine])
+    for link in *carriage.links.values(), engine.links[carriage]:
+        link.cut()
+    read = carriage.lose_disk().start().get("/v1/records/marks/first")
+    trial.equal("restoring", read.status, 503, f"a record that an empty disk lacks, read while {read.state}")
+    fleet.heal()
+    stays(trial, "current", [carriage], {"restoring", "offline"}, 8, "wiped, and lists no depot")
+
+
+@scenario(seconds=120)
+def unsent_again_at_a_depot_that_lost_them(trial):
+    """A fetcher and its follower had both been told that the depot held everything."""
+    fleet = trial.fleet
+    depot = fleet.depot("depot", *SHORT)
+    trains = yard(fleet, [depot], 2, *SHORT)
+    for turn, trouble in enumerate(["an old disk", "an old disk, and restarted trains", "an old disk beyond the log", "an empty disk"]):
+        depot.kill()
+        old = depot.copy_disk()
+        depot.start()
+        last = {train: fill(train, f"{train.label}-{turn}", 1000, trial.random, 500) for train in trains}
+        trial.check("unsent", until(lambda: not any(train.status()["unsent_writes"] for train in trains), 30), f"unsent before {trouble}")
+        if "beyond" in trouble:
+            trial.check("checker", until(lambda: all(has_left_the_log(*its) for its in last.items()), 60), "the logs were not cut")
+        for link in depot_links(*trains):
+            link.cut()
+        depot.lose_disk(None if "empty" in trouble else old).start()
+        for train in trains:
+            if "restarted" in trouble:
+                train.kill()
+                train.start()
+            becomes(trial, "offline", train, "offline", 12, "its depot is cut off")
+        for link in depot_links(*trains):
+            link.heal(150_000)
+        rose, deadline = set(), time.time() + 60
+        while not all(depot.shows(tag, 0) for tag in last.values()) and time.time() < deadline:
+            for train, tag in last.items():
+                status, (clock, tick) = train.status(), tag.rsplit(":", 1)
+                if status["state"] != "offline" and (unsent := status["unsent_writes"]) < 1000:
+                    trial.check("unsent", depot.shows(f"{clock}:{int(tick) - unsent}", 1),
+                                f"{trouble}: {train.label}, {status['state']} from {status.get('source')}, counts only {unsent} as unsent")
+                if status["unsent_writes"]:
+                    rose.add(train.label)
+            time.sleep(0.2)
+        trial.equal("unsent", rose, {train.label for train in trains}, f"{trouble}: trains whose count rose")
+        fleet.heal()
+        trial.converges(trouble)
+        trial.check("durability", all(depot.shows(tag, 0) for tag in last.values()), f"{trouble}: the depot did not get them back")
