@@ -282,3 +282,55 @@ whereas a train goes on avoiding a fetcher until writes come; it now writes whil
 
 All 94 scenarios ran at `1c39c0f`, with seed 466894936, in 599 s. The two faults above are mended, and their scenarios held. **One scenario failed:** in `compacted_or_exact` a slow train was not switched to compacted, and took its delta in 87 s.
 That is open, and [the limits](../docs/limits.md#catch-up-and-a-depots-link) give its cause. No scenario showed a wrong answer or a lost write. The attack has not been repeated since its last three findings were dealt with.
+
+## The round after 1c39c0f
+
+The seventh checker wrote none of Tideline, and added 5 scenarios. **At 0d42c13b all 94 older scenarios and all 53 claims held,** in the only whole run made.
+That includes `compacted_or_exact`, which failed above. The new five held too. No run showed a wrong answer, a hole, a lost write or a false `current`.
+
+| scenario | claim, and where it is made | how it is checked |
+|---|---|---|
+| `a_train_that_lists_no_depot` | It is never `current`, and its writes still cross (neighbours) | The state of every answer, under load and faults, with TLS. Then its disk is wiped. |
+| `unsent_again_at_a_depot_that_lost_them` | `unsent_writes` rises again (promises) | A fetcher and a follower, whose depot comes back with an old or empty disk. The depot must hold all that is not counted. |
+| `damaged_logs_with_unsent_writes` | A chain of snapshots ends, and loses nothing (long-gaps) | Three of five trains have damaged logs. They return under load, and a train or depot is killed during each upload. |
+| `a_large_yard_with_tls` | Three children at most; a write crosses the yard's link once; the tree forms again (neighbours) | Seven trains. Parents are killed under load, also in a tunnel. |
+| `a_queue_at_an_unstated_rate` | Nobody has to tell a depot its link's rate (depot-link) | The proxies share 8 Mbit/s. Half of six trains must be current early, and none compacted or offline. |
+
+With the mends behind the first two taken out, and a depot that queues nobody, those three scenarios failed. The other two were not tried against a planted bug.
+`store-index-kills-the-dead` **escaped** the other three index scenarios as well, in one run of each. So the audit does not catch it.
+
+**Not checked.** `--neighbour auto`. That a slow train ends up as a leaf, and the 3 s after which a fetcher counts as hung. The order of snapshots in a chain, and its 30 s. `unsent_writes` at a second depot that never had the writes.
+The 12 hours of an idle transfer, four leases to a name, the view's 10,000 names, the 4,096 messages of a window, and the bound on TCP's retransmissions. Loss of power, and every figure.
+
+### Findings
+
+| | what | found on |
+|---|---|---|
+| 18 | neighbours.md says that a train which lists no depot is always `offline`. With an empty disk it is `restoring`, and only a depot ends that. So it says 503 for a record that does not exist, although its writes cross. This is safe, and the scenario allows it. | 0d42c13b, by hand |
+
+### Tests that their authors changed
+
+| change | judgement |
+|---|---|
+| `DepotLinkTest`: `aDepotThatCannotReadItsLogServesOneAtATime`, for the slow depot of `AdmissionTest` that 0f49df15 removed | **Weaker.** The old depot took up to 3 s for a read, the trains that got writes were counted, and all had to converge. The new one takes up to 600 s, so it has stalled, and only places in the queue are counted. With 3 s it lets more than one run in 9 seeds of 20, and 11 at worst. The old test passes again as it was, with its own seed and in 18 of 20. Both fail without the mend in ba3a3e06. |
+| `TopKeysTest` (e54f2d25): lengths vary by 5, not 20 | **Weaker.** The input was narrowed until the code passed. With the old input the bound of 600 reads is missed in 48 runs of 200, with up to 1,218. If lengths vary by 200 it was missed in all of 20, with up to 3,955. The order was always right. limits.md does not say this. |
+| `QueryEngineTest` (72dcd5e8) | Sound, and stricter. No assertion changed, and nine of twelve cases now also run with peers' writes and real threads. |
+| `RegexTest` (72dcd5e8) | Sound. It counts the passes again, exactly. |
+| `SecurityTest` (40e01e04) | Sound. A constant was written out. |
+| `TruncationRaceTest` (0f49df15): readers queue for the link | Sound for what it is about: a reader waits for longer than a lease, and still gets a delta. It too no longer has a slow depot. |
+| The audit's collection with a capital letter | Sound. Only the name changed. |
+| The audit's yard that joins up again (3e79cf80) | Sound, with the same 90 s. It no longer asks that an idle yard joins up, which neighbours.md does not promise. |
+
+The other changes to tests since 1c39c0f only add cases.
+
+### Runs
+
+On 12 cores, shared at first with a test suite.
+
+| commit | seed | scenarios | outcome |
+|---|---|---|---|
+| 0d42c13b | 749821540 | all 94, six at a time, in 1,041 s | **All held.** |
+| 679ffb6e | 919508360 | the new five, as first written | held |
+| 0d42c13b with `store-index-kills-the-dead` | 740567886 | three index scenarios | held, so **the bug escaped** |
+| 679ffb6e with three faults put in | 453061825 | three of the new five | All three failed, as they should. |
+| 679ffb6e | 161205902 | the new five, `compacted_or_exact`, and three that share code with them | held |
