@@ -319,7 +319,7 @@ The 12 hours of an idle transfer, four leases to a name, the view's 10,000 names
 | `SecurityTest` (40e01e04) | Sound. A constant was written out. |
 | `TruncationRaceTest` (0f49df15): readers queue for the link | Sound for what it is about: a reader waits for longer than a lease, and still gets a delta. It too no longer has a slow depot. |
 | The audit's collection with a capital letter | Sound. Only the name changed. |
-| The audit's yard that joins up again (3e79cf80) | Sound, with the same 90 s. It no longer asks that an idle yard joins up, which neighbours.md does not promise. |
+| The audit's yard that joins up again (3e79cf80) | **Weaker,** though it keeps its 90 s. It no longer asks that an idle yard joins up. The first form matched neighbours.md, which then said only "for a minute". The code meant to wait for writes, and 371558a3 changed the document afterwards. So the fault was the document's, and the scenario fits it now. |
 
 The other changes to tests since 1c39c0f only add cases.
 
