@@ -23,7 +23,6 @@ import tideline.server.Supervisor;
 import tideline.server.net.Address;
 import tideline.server.text.PlainNames;
 import tideline.server.text.Units;
-import tideline.store.work.TimeSlice;
 import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
@@ -159,8 +158,6 @@ public final class ServeCommand implements Callable<Integer> {
         Config config = config();
         // A name that failed to resolve in a tunnel must be tried again the moment the link is back.
         Security.setProperty("networkaddress.cache.negative.ttl", "0");
-        // Before any thread is started, so that all inherit it but those for heavy work, which give it up.
-        TimeSlice.shorten();
         var supervisor = new Supervisor(config);
         Server server = supervisor.server();
         Logger log = LoggerFactory.getLogger(Server.class);

@@ -46,7 +46,6 @@ public final class WorkerPool implements AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 work -> factory.newThread(() -> {
                     ThreadPriority.lower();
-                    TimeSlice.reset();
                     work.run();
                 }));
         pool.allowCoreThreadTimeOut(true);
