@@ -1,5 +1,6 @@
 package tideline.log;
 
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 
@@ -43,7 +44,7 @@ public final class ByteRepair {
 
     private int mendFrames() {
         int mended = 0;
-        for (long offset = firstUnreadable(0); mendFrameAt(offset); offset = firstUnreadable(offset)) {
+        for (long offset = firstUnreadable(0); tryToMendFrameAt(offset); offset = firstUnreadable(offset)) {
             file.sync();
             mended++;
         }
@@ -52,6 +53,15 @@ public final class ByteRepair {
 
     private long firstUnreadable(long from) {
         return new LogFrameReader(file, salt, from).skipTo(limit);
+    }
+
+    /** A sector that the disk cannot read is more than one wrong byte. */
+    private boolean tryToMendFrameAt(long offset) {
+        try {
+            return mendFrameAt(offset);
+        } catch (UncheckedIOException _) {
+            return false;
+        }
     }
 
     private boolean mendFrameAt(long offset) {

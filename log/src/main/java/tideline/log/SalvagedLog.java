@@ -63,6 +63,13 @@ public final class SalvagedLog {
         return offered;
     }
 
+    /** Makes room by deleting the segments that a peer can replace. The next one's head still names their writes. */
+    public void giveWay(CausalContext heldByPeer) {
+        while (isNextCheckpointIn(heldByPeer)) {
+            dropFirst();
+        }
+    }
+
     /** Whether every write that it could name was found to be held. */
     public boolean isSpent() {
         return segments.isEmpty();
@@ -89,13 +96,17 @@ public final class SalvagedLog {
             if (file != null) {
                 LineageFile.load(file, lineage);
             }
+        } catch (MalformedException _) {
+            // Parents come first, so the clocks before the damage stand by themselves.
+        }
+        try {
             if (!segments.isEmpty()) {
                 remainsOf(segments.getLast())
                         .blocks()
                         .forEach(block -> block.ranges().openings().forEach(lineage::add));
             }
         } catch (MalformedException _) {
-            // Parents come first, so the clocks before the damage stand by themselves. Peers know the rest.
+            // A parent has been lost. Peers know the rest.
         }
         LineageFile.create(successor, lineage).close();
     }
@@ -132,16 +143,24 @@ public final class SalvagedLog {
 
     private void dropHeld(CausalContext held) {
         while (!segments.isEmpty() && isFirstHeld(held)) {
-            long number = segments.removeFirst().number();
-            disk.delete(SegmentName.raw(number).file());
-            disk.delete(SegmentName.repacked(number).file());
-            first = null;
+            dropFirst();
         }
     }
 
+    private void dropFirst() {
+        long number = segments.removeFirst().number();
+        disk.delete(SegmentName.raw(number).file());
+        disk.delete(SegmentName.repacked(number).file());
+        first = null;
+    }
+
+    /** It answers for a whole segment, which spares reading hours of log. */
+    private boolean isNextCheckpointIn(CausalContext held) {
+        return segments.size() > 1 && checkpointOf(segments.get(1)) instanceof ClockMap after && held.covers(after);
+    }
+
     private boolean isFirstHeld(CausalContext held) {
-        // The next checkpoint answers for a whole segment, which spares reading hours of log.
-        if (segments.size() > 1 && checkpointOf(segments.get(1)) instanceof ClockMap after && held.covers(after)) {
+        if (isNextCheckpointIn(held)) {
             return true;
         }
         if (first == null) {

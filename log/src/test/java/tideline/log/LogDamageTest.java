@@ -2,6 +2,7 @@ package tideline.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -58,6 +59,33 @@ class LogDamageTest {
                 assertFalse(isNoticed(damaged, file + " at " + offset));
             }
         }
+    }
+
+    @Test
+    void anUnreadableSectorOfASealedSegmentIsDamage() {
+        Log log = Log.open(disk, new Lineage(), LIMITS);
+        disk.refuseReadsAt("000000000002.log", disk.sizeOf("000000000002.log") / 2);
+
+        LogRead read = log.read(0, Long.MAX_VALUE, history.heldAt(0), 1 << 20);
+        while (read instanceof LogRead.Found sound && !sound.blocks().isEmpty()) {
+            read = log.read(sound.next(), Long.MAX_VALUE, history.heldAt(0), 1 << 20);
+        }
+
+        assertFalse(log.repair(assertInstanceOf(LogRead.Damaged.class, read)));
+    }
+
+    @Test
+    void anUnreadableSectorAtTheEndIsNotTakenForATornTail() {
+        Log log = Log.open(disk, new Lineage(), LogLimits.of(60_000, 1 << 20));
+        String last = SegmentName.among(disk.list()).getLast().file();
+        while (disk.sizeOf(last) < 10_000) {
+            log.append(history.next(2), 0);
+        }
+        log.close();
+        disk.refuseReadsAt(last, disk.sizeOf(last) - 1);
+
+        assertThrows(LogDamagedException.class, () -> Log.open(disk, new Lineage(), LIMITS));
+        assertEquals(0, ByteRepair.mend(disk));
     }
 
     @Test

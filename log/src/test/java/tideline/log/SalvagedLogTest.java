@@ -107,6 +107,28 @@ class SalvagedLogTest {
         assertEquals(history.lineage.size(), lineage.size());
     }
 
+    @Test
+    void clocksThatTheLineageHasLostAreTakenFromTheBlocksThatOpenedThem() {
+        disk.open(LineageFile.NAME).write(0, new byte[16]);
+        theNewLogInheritsTheLineage();
+    }
+
+    @Test
+    void onlyWhatAPeerHoldsGivesWayAndItIsStillAwaited() {
+        log.raise(history.mapAt(30));
+        log.append(history.next(1), 0);
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        salvage.giveWay(history.heldAt(29));
+        assertTrue(disk.list().contains(SEGMENT));
+        salvage.giveWay(history.heldAt(31));
+        assertFalse(disk.list().contains(SEGMENT));
+
+        assertEquals(List.of(history.mapAt(30)), salvage.cutoff());
+        assertEquals(List.of(), salvage.next(history.heldAt(29), true));
+        assertEquals(history.tags(30, 31), tagsOf(salvage.next(history.heldAt(30), true)));
+    }
+
     private static List<Tag> tagsOf(List<Block> blocks) {
         return blocks.stream()
                 .flatMap(block -> block.writes().stream())

@@ -300,10 +300,10 @@ public final class Replica {
             scheduler.tick(links.streamCount());
             logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());
             committer.lookForRoom();
-            logMaintenance.tick(committer.isDiskFull());
+            logMaintenance.tick(committer.isDiskFull() || applier.foundDiskFull());
             snapshots.tick(committer.isDiskFull());
             installation.tick(permit.isTaken());
-            salvager.tick(!stateTracker.awaitsDepot());
+            salvager.tick(!stateTracker.awaitsDepot(), wantsRoom() ? links::heldByPeers : List::of);
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             scrubber.tick(state(), links);
             settle();

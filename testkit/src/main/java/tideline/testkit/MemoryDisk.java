@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import tideline.base.disk.DiskFullException;
 public final class MemoryDisk implements Disk {
     private final Map<String, Inode> visible = new TreeMap<>();
     private final Map<String, Inode> durable = new TreeMap<>();
+    private final Map<Inode, Long> unreadable = new HashMap<>();
     private final List<Consumer<Map<String, Inode>>> unsynced = new ArrayList<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long changesUntilPowerCut = Long.MAX_VALUE;
@@ -55,6 +57,11 @@ public final class MemoryDisk implements Disk {
 
     public synchronized void flipBit(String name, long offset) {
         existing(name).flipBit((int) offset);
+    }
+
+    /** From now on any read that takes in this byte fails, as on a bad sector. */
+    public synchronized void refuseReadsAt(String name, long offset) {
+        unreadable.put(existing(name), offset);
     }
 
     /** An independent disk that durably holds what this one shows. */
@@ -160,6 +167,9 @@ public final class MemoryDisk implements Disk {
         @Override
         public byte[] read(long offset, int length) {
             synchronized (MemoryDisk.this) {
+                if (unreadable.get(inode) instanceof Long bad && bad >= offset && bad < offset + length) {
+                    throw new UncheckedIOException(new IOException("Input/output error"));
+                }
                 byte[] bytes = inode.visible().read((int) offset, length);
                 bytesRead += bytes.length;
                 return bytes;

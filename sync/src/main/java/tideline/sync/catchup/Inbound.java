@@ -263,7 +263,12 @@ public final class Inbound implements CatchUpPermit.Holder {
     private boolean mayAsk(boolean needsPermit) {
         // Blocks of an ended stream may still be reaching the log, and a map without them would fetch them twice.
         boolean mapIsSettled = !installation.isUnderWay() && staged.isSettled() && !committer.isLoggingOrphans();
-        return mapIsSettled && env.nowMillis() >= nextAskMillis && (!needsPermit || permit.isOpenTo(this));
+        // A disk that hangs must not cost the source one scan after another.
+        boolean isBusyWithTheLast = peer.role() == Role.DEPOT && !permit.isTaken() && staged.isWriting();
+        return mapIsSettled
+                && !isBusyWithTheLast
+                && env.nowMillis() >= nextAskMillis
+                && (!needsPermit || permit.isOpenTo(this));
     }
 
     private void ask() {
@@ -342,10 +347,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private boolean mayStage(boolean belowCutoff) {
-        // A disk that hangs must not cost the source one scan after another.
-        boolean isBusyWithTheLast = !permit.isTaken() && staged.isWriting();
         return !peer.isNeighbour()
-                && !isBusyWithTheLast
                 && !installation.isUnderWay()
                 && installation.hasRoom()
                 && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));

@@ -18,10 +18,6 @@ public final class Confirmations {
     private ClockMap written;
     private long reopenings;
     private ClockMap confirmed;
-
-    /** Writes that were confirmed, and that a depot has since been found to lack. */
-    private ClockMap doubted = ClockMap.EMPTY;
-
     private ClockMap onNeighbours = ClockMap.EMPTY;
     private ClockMap heldByDepots = ClockMap.EMPTY;
 
@@ -70,7 +66,6 @@ public final class Confirmations {
     /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
     public void keepOnly(CausalContext held) {
         if (!held.covers(confirmed)) {
-            doubted = doubted.join(confirmed, env.lineage());
             confirmed = confirmed.meet(held);
             written = ownPartOf(env.newest());
             reopenings++;
@@ -91,15 +86,14 @@ public final class Confirmations {
      * a depot that lacked those could take its own only as a snapshot.
      */
     public boolean isSafe(ClockMap writes) {
-        // Those that have left the log already gain nothing from it.
+        return env.settings().hasNeighbours() ? env.causalContext(heldByDepots).covers(writes) : hasNoUnsent(writes);
+    }
+
+    /** Those that have left the log already do not count, since keeping the rest does nothing for them. */
+    public boolean hasNoUnsent(ClockMap writes) {
         CausalContext settled = env.causalContext(confirmed);
         settled.add(ownPartOf(env.log().extent().oldest()));
-        if (!env.settings().hasNeighbours()) {
-            return settled.covers(ownPartOf(writes));
-        }
-        // Neighbours go on saying that a depot holds what it has lost, so for those writes only its own word counts.
-        return env.causalContext(heldByDepots).covers(writes)
-                && settled.covers(doubted.meet(env.causalContext(writes)));
+        return settled.covers(ownPartOf(writes));
     }
 
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */

@@ -1,6 +1,7 @@
 package tideline.sync.commit;
 
 import java.util.List;
+import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.log.LogExtent;
 import tideline.log.SalvagedLog;
@@ -43,15 +44,20 @@ public final class Salvager {
         return spent && applier.hasApplied(placedThrough);
     }
 
-    /** Goes on trying after its turn is over, since a peer that was away may yet bring what a gap held. */
-    public void tick(boolean caughtUp) {
+    /**
+     * Goes on trying after its turn is over, since a peer that was away may yet bring what a gap held.
+     *
+     * @param replaceable what linked peers hold, if the room that it takes here is wanted for their snapshot
+     */
+    public void tick(boolean caughtUp, Supplier<List<CausalContext>> replaceable) {
         if (busy || (spent && !pending)) {
             return;
         }
         busy = true;
         LogExtent extent = env.log().extent();
         CausalContext held = env.causalContext(extent.newest());
-        env.loop().offload(Lane.UPKEEP, () -> nextOffer(held, caughtUp), offer -> {
+        List<CausalContext> heldElsewhere = replaceable.get();
+        env.loop().offload(Lane.UPKEEP, () -> nextOffer(held, caughtUp, heldElsewhere), offer -> {
             busy = false;
             if (offer.spent() && !spent) {
                 spent = true;
@@ -67,9 +73,10 @@ public final class Salvager {
         });
     }
 
-    private Offer nextOffer(CausalContext held, boolean caughtUp) {
+    private Offer nextOffer(CausalContext held, boolean caughtUp, List<CausalContext> heldElsewhere) {
         List<SalvagedLog> logs = env.storage().salvage();
         for (SalvagedLog log : logs) {
+            heldElsewhere.forEach(log::giveWay);
             List<Block> blocks = log.next(held, caughtUp);
             if (!blocks.isEmpty()) {
                 return new Offer(blocks, false);
@@ -90,7 +97,7 @@ public final class Salvager {
                     throw new IllegalStateException("a salvaged block was rejected: " + reason);
             }
             busy = false;
-            tick(caughtUp);
+            tick(caughtUp, List::of);
         }));
     }
 }

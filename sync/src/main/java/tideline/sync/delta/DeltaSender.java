@@ -131,7 +131,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     /** Whether it is a live stream whose confirmations are late. */
     public boolean isLate() {
-        return hasBeenLive && window.isLate(env.nowMillis());
+        return hasBeenLive && window.isLate(env.nowMillis(), !hasRoom());
     }
 
     /** The peer holds all that the log has, or had, before this position. */

@@ -22,6 +22,7 @@ public final class KnownDepots {
 
     private final Environment env;
     private final SortedMap<String, Sighting> byName = new TreeMap<>();
+    private boolean hasForgottenAny;
 
     public KnownDepots(Environment env, List<KnownDepot> saved) {
         this.env = env;
@@ -37,16 +38,17 @@ public final class KnownDepots {
 
     public void forgetLongAbsent() {
         long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();
-        byName.values().removeIf(depot -> !depot.isLinked() && depot.atMillis() <= sinceMillis);
+        hasForgottenAny |= byName.values().removeIf(depot -> !depot.isLinked() && depot.atMillis() <= sinceMillis);
     }
 
     public boolean isAnyAbsent() {
         return byName.values().stream().anyMatch(depot -> !depot.isLinked());
     }
 
-    /** False if none is known. */
+    /** False if this run has known none. Having forgotten them all does not make it so. */
     public boolean areAllAbsent() {
-        return !byName.isEmpty() && byName.values().stream().noneMatch(Sighting::isLinked);
+        return (hasForgottenAny || !byName.isEmpty())
+                && byName.values().stream().noneMatch(Sighting::isLinked);
     }
 
     /** An older one would take a snapshot from a train that had a compacted transfer, and force one on its own trains. */

@@ -1,8 +1,11 @@
 package tideline.sync.snapshot;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
@@ -21,7 +24,7 @@ final class SpooledChunks implements ChunkSource {
     /** Left to itself, the kernel writes out gigabytes at once, and the log's next fsync waits behind them. */
     private static final long SYNC_EVERY_BYTES = 32 << 20;
 
-    private record Place(long offset, int length, byte @Nullable [] completeBefore) {}
+    private record Place(long offset, int length, long checksum, byte @Nullable [] completeBefore) {}
 
     private record Step(Phase phase, @Nullable Place spooled) {}
 
@@ -61,15 +64,16 @@ final class SpooledChunks implements ChunkSource {
     public void read(int number, Consumer<SnapshotChunk> then) {
         Place place = places.get(number);
         jobs++;
-        env.loop().offload(Lane.BULK, () -> file.read(place.offset(), place.length()), bytes -> {
+        env.loop().offload(Lane.BULK, () -> tryRead(place), chunk -> {
             jobs--;
-            then.accept(new SnapshotChunk(bytes, place.completeBefore()));
+            chunk.ifPresentOrElse(then, this::abandon);
         });
     }
 
     @Override
     public void abandon() {
         phase = Phase.ABANDONED;
+        env.changed();
     }
 
     @Override
@@ -83,6 +87,23 @@ final class SpooledChunks implements ChunkSource {
             file.close();
             env.storage().disk().delete(fileName);
         });
+    }
+
+    /** The receiver would refuse a bad chunk too, but would then be given the same one again. */
+    private Optional<SnapshotChunk> tryRead(Place place) {
+        try {
+            return Optional.of(file.read(place.offset(), place.length()))
+                    .filter(bytes -> checksum(bytes) == place.checksum())
+                    .map(bytes -> new SnapshotChunk(bytes, place.completeBefore()));
+        } catch (UncheckedIOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static long checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
     }
 
     private void makeNext(SnapshotReader reader, long offset) {
@@ -108,7 +129,7 @@ final class SpooledChunks implements ChunkSource {
                 if (offset % SYNC_EVERY_BYTES + bytes.length >= SYNC_EVERY_BYTES) {
                     file.sync();
                 }
-                return new Step(Phase.MAKING, new Place(offset, bytes.length, completeBefore));
+                return new Step(Phase.MAKING, new Place(offset, bytes.length, checksum(bytes), completeBefore));
             }
         } catch (DiskFullException _) {
             outcome = Phase.ABANDONED;

@@ -22,6 +22,7 @@ public final class SendWindow<T> {
     static final int MAX_MESSAGES = 4_096;
 
     private static final long PROMPT_MILLIS = 1_000;
+    private static final long LONGEST_ROUND_TRIP_MILLIS = 3_000;
 
     private record Sent<T>(long bytes, long atMillis, T note) {}
 
@@ -51,8 +52,11 @@ public final class SendWindow<T> {
         return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES && unconfirmed.size() < MAX_MESSAGES;
     }
 
-    public boolean isLate(long nowMillis) {
-        return !unconfirmed.isEmpty() && nowMillis - unconfirmed.element().atMillis() > PROMPT_MILLIS;
+    /** @param isBlocked whether more is waiting to be sent. If not, a second or two may be only a long round trip. */
+    public boolean isLate(long nowMillis, boolean isBlocked) {
+        long waitedMillis =
+                unconfirmed.isEmpty() ? 0 : nowMillis - unconfirmed.element().atMillis();
+        return waitedMillis > (isBlocked ? PROMPT_MILLIS : LONGEST_ROUND_TRIP_MILLIS);
     }
 
     public long confirmedBytes() {

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
+import tideline.sync.metadata.ReplicaMetadata.Contact;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.state.ReplicaStateTracker;
@@ -97,6 +98,13 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
     @Override
     public boolean hasHeardFromAll() {
         return routes.stream().allMatch(route -> isSelf(route) || (route.name != null && links.isUp(route.name)));
+    }
+
+    /** Whether there is an address at which nobody has answered, in this run or in these earlier meetings. */
+    boolean hasUnmetPeer(List<Contact> met) {
+        return routes.stream()
+                .anyMatch(route -> route.name == null
+                        && met.stream().noneMatch(contact -> contact.address().equals(route.address)));
     }
 
     /** Goes on with a link that was dialled elsewhere, and has been greeted. */

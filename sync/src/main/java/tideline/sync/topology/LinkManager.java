@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.sync.fleet.FleetTracker;
@@ -97,7 +98,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
         heartbeats = new HeartbeatSender(env, stateTracker);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
-        snapshotAcceptance = new SnapshotAcceptance(env, dialler, knownDepots);
+        snapshotAcceptance = new SnapshotAcceptance(env, dialler, fleet, knownDepots);
         neighboursFound(List.of());
     }
 
@@ -192,6 +193,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     public boolean isHeldByPeer(ClockMap writes) {
         return table.withoutNeighbours().stream()
                 .anyMatch(session -> session.heldByPeer().covers(writes));
+    }
+
+    public List<CausalContext> heldByPeers() {
+        return table.withoutNeighbours().stream().map(Session::heldByPeer).toList();
     }
 
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */

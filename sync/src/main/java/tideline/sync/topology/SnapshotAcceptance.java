@@ -3,6 +3,7 @@ package tideline.sync.topology;
 import java.util.List;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
+import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
 
 /**
@@ -18,12 +19,14 @@ final class SnapshotAcceptance {
 
     private final Environment env;
     private final Dialler dialler;
+    private final FleetMembership fleet;
     private final KnownDepots depots;
     private final long startedMillis;
     private long firstUpMillis;
     private long installedMillis = Long.MIN_VALUE;
 
-    SnapshotAcceptance(Environment env, Dialler dialler, KnownDepots depots) {
+    SnapshotAcceptance(Environment env, Dialler dialler, FleetMembership fleet, KnownDepots depots) {
+        this.fleet = fleet;
         this.env = env;
         this.dialler = dialler;
         this.depots = depots;
@@ -90,6 +93,6 @@ final class SnapshotAcceptance {
      */
     private boolean awaitsAFellow() {
         long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();
-        return depots.isAnyAbsent() || (!dialler.hasHeardFromAll() && startedMillis > sinceMillis);
+        return depots.isAnyAbsent() || (dialler.hasUnmetPeer(fleet.contacts()) && startedMillis > sinceMillis);
     }
 }

@@ -79,6 +79,30 @@ class UnsentWritesTest extends Yard {
     }
 
     @RepeatedTest(SEEDS)
+    void aTrainWithNeighboursKeepsWhatItsDepotHasLostAcrossARestart() {
+        Machine depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine train = trains.getFirst();
+        DiskImage backup = depot.backUp();
+        save(train, 100);
+        fleet.converge();
+        fleet.runFor(ofSeconds(3));
+        depot.restore(backup);
+        depot.start();
+        fleet.runUntil(() -> train.status().unsentWrites() == 100);
+        fleet.cutOffFromDepots(trains);
+        fleet.runFor(ofSeconds(6));
+
+        train.kill();
+        train.start();
+        fleet.runFor(BEYOND_RETENTION.multipliedBy(2));
+
+        assertEquals(0, depot.held().size());
+        assertEquals(100, train.status().log().writes(), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aDepotsWritesThatItsFellowHasLostAreUnsentAgain() {
         List<Machine> depots = addDepots(2);
         Machine depot = depots.getFirst();

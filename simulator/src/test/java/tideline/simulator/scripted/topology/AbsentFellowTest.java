@@ -3,6 +3,7 @@ package tideline.simulator.scripted.topology;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
@@ -13,6 +14,47 @@ class AbsentFellowTest extends Script {
     void aScrappedFellowIsForgottenAlthoughTheDepotKeepsRestarting() {
         Machine depot = fleet.addDepot("depot-1");
         Machine fellow = fleet.addDepot("depot-2", "depot-1");
+        restartUntilForgotten(depot, fellow);
+        finish();
+    }
+
+    /** A depot that lists only a scrapped peer is rightly offline for good, so this fleet cannot end up all current. */
+    @RepeatedTest(SEEDS)
+    void aScrappedFellowThatIsStillListedIsForgottenToo() {
+        List<Machine> depots = addDepots(2);
+        restartUntilForgotten(depots.getFirst(), depots.getLast());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aHubThatHasLostAllItsFellowsTellsItsTrainsThatItIsCutOff() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().separate(hub, spoke);
+        save(spoke, 100);
+        fleet.runFor(ofSeconds(20));
+
+        assertTrue(train.status().depotCutOff(), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aHubStillSaysThatItIsCutOffAfterItsRetention() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+
+        fleet.network().separate(hub, spoke);
+        save(spoke, 100);
+        fleet.runFor(BEYOND_RETENTION);
+
+        assertTrue(train.status().depotCutOff(), fleet::toString);
+        finish();
+    }
+
+    private void restartUntilForgotten(Machine depot, Machine fellow) {
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         fleet.runFor(ofSeconds(1));
@@ -33,20 +75,5 @@ class AbsentFellowTest extends Script {
         }
 
         assertTrue(depot.held().containsAll(train.held()), fleet::toString);
-        finish();
-    }
-
-    @RepeatedTest(SEEDS)
-    void aHubThatHasLostAllItsFellowsTellsItsTrainsThatItIsCutOff() {
-        Machine hub = fleet.addDepot("depot-1");
-        Machine spoke = fleet.addDepot("depot-2", "depot-1");
-        Machine train = fleet.addTrain("train-1", "depot-1");
-        fleet.converge();
-        fleet.network().separate(hub, spoke);
-        save(spoke, 100);
-        fleet.runFor(ofSeconds(20));
-
-        assertTrue(train.status().depotCutOff(), fleet::toString);
-        finish();
     }
 }
