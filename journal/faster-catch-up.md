@@ -79,7 +79,7 @@ The merged rows had the same checksum in every build. The driver was not committ
 Against a cache with no such training, in JVMs that ran at the same time, the process's CPU time was 0.94, 1.04, 1.06 and 1.01. Java 25 keeps profiles there, but no machine code, so the compilers still have their work to do.
 
 The final timing is `bench catch-up --no-digest`, in pairs of runs that alternated between the commits, with fresh seeds, on an otherwise idle 32-core machine. Our time limit cut off the first run of `0424b4a`.
-`9a0fbec` has only [the changes for the clients' sake](waiting-for-a-core.md), and was timed before it was rebased on unrelated commits.
+`9a0fbec` has only [a change for the clients' sake](waiting-for-a-core.md) that was later removed, and was timed before it was rebased on unrelated commits.
 
 | 18 million writes, 4 cores | seconds to current, every run | median | the train's CPU seconds, median | the depot's |
 |---|---|---|---|---|

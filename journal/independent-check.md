@@ -323,6 +323,8 @@ The 12 hours of an idle transfer, four leases to a name, the view's 10,000 names
 
 The other changes to tests since 1c39c0f only add cases.
 
+Afterwards the old test of a slow depot was restored as it was, as `SlowDepotTest`. The sort's cost is now a documented limit, and a new case holds its order. neighbours.md was corrected.
+
 ### Runs
 
 On 12 cores, shared at first with a test suite.
@@ -330,7 +332,7 @@ On 12 cores, shared at first with a test suite.
 | commit | seed | scenarios | outcome |
 |---|---|---|---|
 | 0d42c13b | 749821540 | all 94, six at a time, in 1,041 s | **All held.** |
-| 679ffb6e | 919508360 | the new five, as first written | held |
+| 0d42c13b | 919508360 | the new five, as first written | held |
 | 0d42c13b with `store-index-kills-the-dead` | 740567886 | three index scenarios | held, so **the bug escaped** |
-| 679ffb6e with three faults put in | 453061825 | three of the new five | All three failed, as they should. |
-| 679ffb6e | 161205902 | the new five, `compacted_or_exact`, and three that share code with them | held |
+| 0d42c13b with three faults put in | 453061825 | three of the new five | All three failed, as they should. |
+| 0d42c13b | 161205902 | the new five, `compacted_or_exact`, and three that share code with them | held |

@@ -58,7 +58,7 @@ Declined:
 - `PayloadPrefixes` also evicts by age and by peer.
 - A `DutyCycle` would join one token bucket to two one-line rests.
 - The three cutters differ: one grows its parts, one copies, and one only records extents. The paging loops share `MissingEntries`, and differ in when a page ends.
-- Row cursors still test for a large row, so that the hot path makes no object for each row.
+- Row cursors still ask whether a row is inline, so that the hot path makes no object for each row. All else goes through `StoredRecord`, which `LayeringTest` enforces.
 - `MergeModelTest` shares its model with three tests of the store. Moving it needs a test jar or a cycle of modules.
 - Rescanning in rotation would save about 25 lines, and lose a tested behaviour: hot shards are read more often.
 
@@ -72,11 +72,29 @@ Declined:
 
 **Declined.**
 - `catch-up` and `snapshot` are not presets of `gaps`. An archive is cut into whole minutes, and they need exact counts of writes, restarts and a history that continues live. The merge would change a workload that is timed against older commits. Both already share the encoder and the folder writer.
-- The rig's client sends one batch at a time, because its checks need the order. The benchmarks' calls overlap, so that a stall counts against every call.
 - The rig takes percentiles from its record afterwards, and the benchmarks from a live histogram.
 - `BareClient` exists because the JDK's client is the bottleneck flat out, and `RawRequest` sends what no client would.
 
 **Found.** `bench verdicts` could not finish, because the stub train threw away the writes that it was waiting for. A test now runs it.
+
+## A second step
+
+The first step left four things undone, and a second, from `48d9b04` to `0d42c13`, did them. The two simulations took 9,347,429 and 1,486,307 steps before it, and exactly as many after.
+
+- `Handshake` came out of `Link`, and `OwnAnnouncements` out of `Session`. No file now has 400 lines.
+- Outside `record.large`, a large record is only a `StoredRecord`.
+- All live load comes from one `LoadGenerator`, and all made-up histories from one `HistoryBuilder`. The generator sends in order for the rig, whose checks need that, and with overlapping calls for the benchmarks, so that a stall counts against every call.
+- Code that nothing called was removed, with three options of the lab.
+
+It did not make the code shorter either: the main code went from 82,405 lines to 82,546. Catch-up is no slower. These are `bench catch-up --no-digest`, run alternately on a quiet machine of 32 cores. The later commits also have [another change](waiting-for-a-core.md) and some mends.
+
+| sitting | build | seconds to current, every run | median |
+|---|---|---|---|
+| first | `67d9527`, before | 6.45 / 6.91 / 6.78 / 7.31 / 5.91 | 6.78 |
+| | `0d42c13`, after | 6.70 / 8.25 / 7.85 / 6.23 / 7.09 | 7.09 |
+| second | `67d9527`, before | 6.97 / 6.98 / 6.27 / 6.64 / 6.35 / 6.82 / 6.57 | 6.64 |
+| | `ef14152`, after | 6.60 / 6.79 / 6.93 / 6.55 / 6.45 / 6.69 / 6.63 | 6.63 |
+| | the same, without that other change, as it is now | 6.72 / 7.98 / 6.60 / 6.74 / 6.78 / 6.47 / 6.63 | 6.72 |
 
 ## What stays hand-written
 

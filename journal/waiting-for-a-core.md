@@ -1,7 +1,7 @@
 # Waiting for a core
 
 **The problem.** This follows [an earlier look](client-latency.md) at the same clients. During a ten-minute catch-up on four cores, the train's own writes should have a p99 of 25 ms. It was 24 to 27 at `0424b4a` and 26 to 34 at `e36e6ad`, and we did not know what had changed it.
-It is now level with `0424b4a`, and **both miss the target in most runs**.
+Run in one sitting, the two cannot be told apart, and **both miss the target in most runs**. We tried shorter turns on a core, and removed them again.
 
 ## The p99 of one run says little
 
@@ -31,10 +31,10 @@ These are four runs of 24 million writes at `b3d8795`, with about 400 of the tra
 | heavy work at nice 19, not 7 | 5.4 | 10 | 15 | likewise |
 | heavy work takes turns of 30 ms | 6.3 | 12 | 22 | too little |
 | so do the JIT compilers, at nice 7 | 6.0 | 12 | 21 | too little |
-| **a request's threads ask for turns of 0.3 ms** | 5.1 | 9 | 12 | chosen |
+| **a request's threads ask for turns of 0.3 ms** | 5.1 | 9 | 12 | built, in `9a0fbec` |
 
 Since Linux 6.12 a thread may choose the length of its turns, and one with shorter turns gets each sooner. Its share stays the same, so this needs no privilege and starves nobody.
-`serve` asks once, before it starts any thread, and the store's workers give it up (`TimeSlice`). We repeated the trial twice in that form, and the gain was smaller:
+`serve` asked once, before it started any thread, and the store's workers gave it up. We repeated the trial twice in that form, and the gain was smaller:
 
 | trial | writes for each | mean before | after | p97 before | after |
 |---|---|---|---|---|---|
@@ -52,8 +52,18 @@ In the first of those, turns of 0.1, 0.7 and 1.5 ms gave means of 5.9, 5.9 and 5
 | `0424b4a` | 25.8 / 30.0 / 31.7 / 23.8 / 27.3 / 27.2 / 42.1 / 25.6 / 34.8 | **27.3** | 1 of 9 |
 | `9a0fbec` | 28.0 / 30.8 / 37.7 / 28.3 / 22.5 / 25.7 / 31.3 / 24.8 / 25.9 / 22.4 | **27.0** | 3 of 10 |
 
-The commit before the change was not in that sitting, so the evidence for the change itself is the trials above. We have not measured what shorter turns cost a replica whose cores are full of clients' requests.
 With 6 million writes, where the first cold second weighs more, single runs gave 36 ms against the old commit's 39 for `free_text`, 49 against 32 for `nested`, and 43 for `floats`.
+
+The commit before the change was not in that sitting, so we ran two more. Only the second has the same code with and without it.
+
+| sitting | build | the train's write p99 in ms, every run | median | single local writes a second, median |
+|---|---|---|---|---|
+| first | `67d9527`, without | 25.8 / 28.8 / 27.3 / 30.1 / 26.2 | 27.3 | 27,800 |
+| | `0d42c13`, with | 22.9 / 23.8 / 32.6 / 22.3 / 27.0 | 23.8 | 25,800 |
+| second | `ef14152`, without | 47.5 / 28.6 / 25.5 / 26.3 / 36.9 / 23.9 / 29.9 | 28.6 | |
+| | `ef14152`, with | 22.2 / 28.6 / 27.4 / 29.8 / 27.0 / 29.8 / 31.0 | 28.6 | |
+
+The first looked like a gain, and the second showed none at the median. The worst runs were better with it, and single writes may have been slower. That is too little for a system call made by number, so **it was removed**.
 
 **What is left** is the collector's pauses, about five a second of 5 ms each, the fsync of a slice of backlog that a write may wait behind, and the seven wakings themselves.
 Not unloading classes shortened the two to four `Remark` pauses of a run from 6 to 11 ms to 1, in the one run that we tried. They are too few to move the p99, so that flag stays out.
