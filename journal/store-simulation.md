@@ -113,4 +113,20 @@ The six are 820500001678, 820500003737, 820500009118, 820500012873, 820500017697
 With each of the four mends taken out of the same code, that range found fault 1 at its 130th seed, fault 2 at its 52nd, fault 3 at its 138th and fault 11 at its 37th.
 
 An earlier run of about 2,600 seeds had three such failures, which we did read. One was a clone that moved its twin's lease, and leases are now held by processes. In the other two, a train had writes that it could pass on only as a snapshot.
-Its depot's install then forced one on the next depot, and that on its trains, each taking 10 to 20 s of a very slow link. That chain is not mended, and two of those three seeds still fail.
+Its depot's install then forced one on the next depot, and that on its trains, each taking 10 to 20 s of a very slow link. The next section is about that chain.
+
+## Shortening a chain of snapshots
+
+`f0c39d3` has three mends behind switches that take effect only at the moment of healing, so each meets the same fleet. `77209c2` removed the switches. By then other changes had moved the six seeds, and none failed any more,
+but they are still hard cases. Each cell is over those six, run once.
+
+| | seconds until all are current, mean | worst | scans, mean |
+|---|---|---|---|
+| no mend | 40.7 | 53.6 | 21 |
+| A snapshot is finished, even if its source installs another. | 36.6 | 44.9 | 15 |
+| A depot serves no snapshot while it expects one itself. | 50.6 | 60.0 | 11 |
+| A train's only copies go before a fellow depot's snapshot. | 39.4 | 52.9 | 20 |
+| **the first and the third (kept)** | **30.7** | **45.5** | 14 |
+| all three | 41.6 | 56.1 | 10 |
+
+Waiting saves the most scans, and costs the most time, since the links stand idle meanwhile.
