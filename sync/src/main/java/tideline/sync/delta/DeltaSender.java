@@ -157,8 +157,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                 || (end - position) * env.log().bytesPerWriteFrom(position)
                         > UNSCHEDULED_READS * env.tuning().readBytes();
         if (!isScheduled) {
-            hasBeenLive = true;
             leaveQueue(false);
+            hasBeenLive = true;
         }
         if (position >= end) {
             reportProgress();

@@ -134,6 +134,13 @@ final class LinkMeter {
         return Math.max(measured, isStillFull || backlogs.mayOneFillIt() ? peakSentRate : peakUncrowdedRate);
     }
 
+    double tails() {
+        return draining.values().stream()
+                .filter(each -> !each.isUrgent())
+                .mapToDouble(ScheduledBacklog::weight)
+                .sum();
+    }
+
     double uncrowdedRate() {
         return backlogs.uncrowdedRate();
     }
@@ -181,7 +188,10 @@ final class LinkMeter {
         // Receivers that share their cores slow each other down just as a full link would, but then bytes wait for
         // them.
         long busy = steady.stream().filter(ScheduledBacklog::isLimitedByPeer).count();
-        roomForBusyPeers = BUSY_ONE_IN * busy >= steady.size() ? Math.ceilDiv(3 * steady.size(), 2) : 0;
+        boolean isMoreOfNoUse = FAR_BELOW * backlogs.typicalRate() < 2 * backlogs.uncrowdedRate();
+        roomForBusyPeers = BUSY_ONE_IN * busy >= steady.size() && !(isMoreOfNoUse && Boolean.getBoolean("C"))
+                ? Math.ceilDiv(3 * steady.size(), 2)
+                : 0;
         // While the depot cannot read fast enough, the little that arrives says nothing about its link.
         if (total > 0 && !steady.stream().allMatch(backlog -> backlog.sender.isLimitedBySource())) {
             backlogs.add(new CapacityEstimator.Sample(total, squares / total));

@@ -30,6 +30,7 @@ final class ScheduledBacklog {
     private final long sinceMillis;
 
     private boolean running;
+    private boolean isTail;
     private boolean ranWholePeriod;
     private boolean wasHeldBack;
     private long countedBytes;
@@ -75,7 +76,17 @@ final class ScheduledBacklog {
     }
 
     boolean isUrgent() {
-        return sender.isUrgent();
+        return !isTail && sender.isUrgent();
+    }
+
+    /**
+     * It has left the schedule. Its stream now counts as live, but what is still on its way is the end of a backlog, and
+     * on a narrow link that is much of it. The peer's reports stop once it has all of that.
+     */
+    void leave() {
+        isTail = !isUrgent() && sender.peer().canTake(Arrived.class);
+        run(false);
+        setPlace(0, 0);
     }
 
     /** Whether its receiver, and not any link, is what limits it. */

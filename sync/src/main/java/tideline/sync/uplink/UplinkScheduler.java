@@ -79,8 +79,7 @@ public final class UplinkScheduler {
     public void finish(BacklogSender sender) {
         if (bySender.remove(sender) instanceof ScheduledBacklog backlog) {
             link.onLeft(backlog);
-            backlog.run(false);
-            backlog.setPlace(0, 0);
+            backlog.leave();
             choose(ranked.stream().filter(other -> !other.equals(backlog)).toList());
         }
     }
@@ -161,7 +160,7 @@ public final class UplinkScheduler {
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
                 .toList();
-        double room = link.room();
+        double room = link.room() - (Boolean.getBoolean("B") ? link.tails() : 0);
         int running = 0;
         for (ScheduledBacklog backlog : ranked) {
             boolean fits = backlog.weight() / 2 < room && running < MOST_RUNNING;
