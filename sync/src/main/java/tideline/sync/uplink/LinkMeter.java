@@ -20,6 +20,9 @@ final class LinkMeter {
     /** If one in so many receivers is busy, the link is not full, and half as many again are let run. */
     private static final int BUSY_ONE_IN = 3;
 
+    /** But not once each gets less than this share of the uncrowded rate: trains that start cold are busy on a full link too. */
+    private static final double BUSY_LEAST_SHARE = 0.5;
+
     /** A peer's own measure of its rate reaches back about this far. */
     private static final long DOUBT_MILLIS = 10_000;
 
@@ -134,13 +137,6 @@ final class LinkMeter {
         return Math.max(measured, isStillFull || backlogs.mayOneFillIt() ? peakSentRate : peakUncrowdedRate);
     }
 
-    double tails() {
-        return draining.values().stream()
-                .filter(each -> !each.isUrgent())
-                .mapToDouble(ScheduledBacklog::weight)
-                .sum();
-    }
-
     double uncrowdedRate() {
         return backlogs.uncrowdedRate();
     }
@@ -188,10 +184,8 @@ final class LinkMeter {
         // Receivers that share their cores slow each other down just as a full link would, but then bytes wait for
         // them.
         long busy = steady.stream().filter(ScheduledBacklog::isLimitedByPeer).count();
-        boolean isMoreOfNoUse = FAR_BELOW * backlogs.typicalRate() < 2 * backlogs.uncrowdedRate();
-        roomForBusyPeers = BUSY_ONE_IN * busy >= steady.size() && !(isMoreOfNoUse && Boolean.getBoolean("C"))
-                ? Math.ceilDiv(3 * steady.size(), 2)
-                : 0;
+        boolean isWorthMore = backlogs.typicalRate() >= BUSY_LEAST_SHARE * backlogs.uncrowdedRate();
+        roomForBusyPeers = isWorthMore && BUSY_ONE_IN * busy >= steady.size() ? Math.ceilDiv(3 * steady.size(), 2) : 0;
         // While the depot cannot read fast enough, the little that arrives says nothing about its link.
         if (total > 0 && !steady.stream().allMatch(backlog -> backlog.sender.isLimitedBySource())) {
             backlogs.add(new CapacityEstimator.Sample(total, squares / total));

@@ -160,7 +160,7 @@ public final class UplinkScheduler {
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
                 .toList();
-        double room = link.room() - (Boolean.getBoolean("B") ? link.tails() : 0);
+        double room = link.room();
         int running = 0;
         for (ScheduledBacklog backlog : ranked) {
             boolean fits = backlog.weight() / 2 < room && running < MOST_RUNNING;
