@@ -75,7 +75,7 @@ The first was aimed at a day's changes, and the second at the mends for what the
 |---|---|---|
 | **Eight bad bytes in a clock's first block cost a sound store, and with it saved writes that no peer had.** Until its segment was sealed, that block alone declared the clock. | first | The lineage is saved before any commit that brings a new clock. |
 | `unsent_writes` was 0 though no live depot had the writes: after an install whose source had died, after a neighbour gave them back, and on a depot whose fellow had lost them | first | Writes that come back count as unsent until a linked peer's map covers them. |
-| A train with neighbours dropped from its log what its depot had lost, on their stale word | first | It takes that word for its own writes only for want of room. **Our first mend** remembered which writes were in doubt. That pinned a follower's log for good, and did not survive a restart. |
+| A train with neighbours dropped from its log what its depot had lost, on their stale word | first | It saves which writes are in doubt, and keeps them while it has room. **Our first mend** kept them even without room, and forgot them at a restart. The second doubted all its own writes, and so kept a follower's log beyond its retention. |
 | A moment's link with an empty depot pinned a train's whole log | first | Writes that have left the log already hold nothing back. |
 | 128 trains with full disks starved a healthy one, on an idle link | first | A stalled backlog takes no slot. |
 | A snapshot was kept for ever for a train whose disk had hung | first | It goes after five minutes without a confirmation, and such a train asks for no other. **Our first mend** cancelled the new stream, and so dropped the lease of any train whose disk was merely busy. |

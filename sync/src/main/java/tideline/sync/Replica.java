@@ -103,7 +103,10 @@ public final class Replica {
         ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
         var methodPolicy = new CatchUpMethodPolicy(env);
 
-        confirmations = new Confirmations(env, saved == null ? ClockMap.EMPTY : saved.confirmed());
+        confirmations = new Confirmations(
+                env,
+                saved == null ? ClockMap.EMPTY : saved.confirmed(),
+                saved == null ? ClockMap.EMPTY : saved.doubted());
         applier = new Applier(env);
         committer = new GroupCommitter(env, applier, confirmations);
         visible = new VisibleMap(env, confirmations);
@@ -289,7 +292,8 @@ public final class Replica {
                 fleet.contacts(),
                 confirmations.confirmed(),
                 leases.all(),
-                depots.all());
+                depots.all(),
+                confirmations.doubted());
     }
 
     private void tick() {

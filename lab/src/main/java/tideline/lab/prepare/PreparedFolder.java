@@ -47,7 +47,7 @@ public final class PreparedFolder implements AutoCloseable {
         this.folder = claim(path, name);
         this.lineage = lineage;
         this.log = Log.open(new FileDisk(folder.log()), lineage, KEEP_ALL);
-        new ReplicaMetadata(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of(), List.of())
+        new ReplicaMetadata(false, MEMBERSHIP, List.of(), ClockMap.EMPTY, List.of(), List.of(), ClockMap.EMPTY)
                 .save(new FileDisk(folder.log()));
         this.store = RocksStore.open(folder.store(), lineage);
         this.map = store.applied();

@@ -18,13 +18,15 @@ public final class Confirmations {
     private ClockMap written;
     private long reopenings;
     private ClockMap confirmed;
+    private ClockMap doubted;
     private ClockMap onNeighbours = ClockMap.EMPTY;
     private ClockMap heldByDepots = ClockMap.EMPTY;
 
-    public Confirmations(Environment env, ClockMap confirmed) {
+    public Confirmations(Environment env, ClockMap confirmed, ClockMap doubted) {
         this.env = env;
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
+        this.doubted = doubted.meet(env.causalContext(written));
     }
 
     /** This replica's own writes, apart from any that peers have given back to it and are still taken to hold. */
@@ -34,6 +36,11 @@ public final class Confirmations {
 
     public ClockMap confirmed() {
         return confirmed;
+    }
+
+    /** The writes of a train with neighbours that were confirmed, and that a depot was then found to lack. */
+    public ClockMap doubted() {
+        return doubted;
     }
 
     public long unsentWrites() {
@@ -66,6 +73,7 @@ public final class Confirmations {
     /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
     public void keepOnly(CausalContext held) {
         if (!held.covers(confirmed)) {
+            doubted = env.settings().hasNeighbours() ? doubted.join(confirmed, env.lineage()) : doubted;
             confirmed = confirmed.meet(held);
             written = ownPartOf(env.newest());
             reopenings++;
@@ -89,8 +97,13 @@ public final class Confirmations {
         return env.settings().hasNeighbours() ? env.causalContext(heldByDepots).covers(writes) : hasNoUnsent(writes);
     }
 
+    /** Neighbours go on saying that a depot holds what it has lost, so only a depot's own word lifts a doubt. */
+    public boolean isBeyondDoubt(ClockMap writes) {
+        return doubted.isEmpty() || hasNoUnsent(doubted.meet(env.causalContext(writes)));
+    }
+
     /** Those that have left the log already do not count, since keeping the rest does nothing for them. */
-    public boolean hasNoUnsent(ClockMap writes) {
+    private boolean hasNoUnsent(ClockMap writes) {
         CausalContext settled = env.causalContext(confirmed);
         settled.add(ownPartOf(env.log().extent().oldest()));
         return settled.covers(ownPartOf(writes));

@@ -16,7 +16,8 @@ import tideline.sync.wire.Membership;
  *
  * @param contacts the depots of its fleet that have answered at its peers' addresses
  * @param confirmed this replica's own writes that some peer has
- * @param depots see {@link KnownDepots}. They come last, where the first release, which lacks them, does not look.
+ * @param depots see {@link KnownDepots}. They and what follows come last, where the first release does not look.
+ * @param doubted this replica's own writes that were confirmed, and that a depot was then found to lack
  */
 public record ReplicaMetadata(
         boolean restoring,
@@ -24,7 +25,8 @@ public record ReplicaMetadata(
         List<Contact> contacts,
         ClockMap confirmed,
         List<Lease> leases,
-        List<KnownDepot> depots) {
+        List<KnownDepot> depots,
+        ClockMap doubted) {
 
     public static final String FILE = "memo";
     private static final int VERSION = 4;
@@ -56,12 +58,13 @@ public record ReplicaMetadata(
                 in.list(_ -> new Lease(in.string(), in.varLong())),
                 in.remaining() == 0
                         ? List.of()
-                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong())));
+                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong())),
+                in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public ReplicaMetadata forNewLog() {
-        return new ReplicaMetadata(true, membership, contacts, confirmed, List.of(), depots);
+        return new ReplicaMetadata(true, membership, contacts, confirmed, List.of(), depots, doubted);
     }
 
     public void save(Disk disk) {
@@ -73,6 +76,7 @@ public record ReplicaMetadata(
         out.list(
                 depots,
                 (depot, _) -> out.string(depot.name()).varLong(depot.version()).varLong(depot.absentMillis()));
+        doubted.writeTo(out);
         disk.replace(FILE, ChecksummedFile.toBytes(out));
     }
 }

@@ -104,12 +104,9 @@ public final class LogMaintenance {
     }
 
     private boolean mayDropByAge(ClockMap segmentEnd) {
-        if (env.settings().hasNeighbours() && !env.settings().peers().isEmpty()) {
-            // Neighbours go on saying that a depot holds what it has lost. Their word is taken only for want of room.
-            return confirmations.hasNoUnsent(segmentEnd);
-        }
-        return !hasFellowDepots
-                || env.causalContext(confirmations.heldByDepots()).covers(segmentEnd);
+        return hasFellowDepots
+                ? env.causalContext(confirmations.heldByDepots()).covers(segmentEnd)
+                : confirmations.isBeyondDoubt(segmentEnd);
     }
 
     private void work() {

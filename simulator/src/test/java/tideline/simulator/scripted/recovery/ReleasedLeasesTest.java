@@ -22,7 +22,14 @@ class ReleasedLeasesTest extends Script {
         ReplicaMetadata saved = ReplicaMetadata.load(depot.disk());
         List<Lease> leases =
                 IntStream.range(0, 39).mapToObj(i -> new Lease("train-" + i, 0)).toList();
-        new ReplicaMetadata(false, saved.membership(), saved.contacts(), saved.confirmed(), leases, saved.depots())
+        new ReplicaMetadata(
+                        false,
+                        saved.membership(),
+                        saved.contacts(),
+                        saved.confirmed(),
+                        leases,
+                        saved.depots(),
+                        saved.doubted())
                 .save(depot.disk());
         depot.start();
 
