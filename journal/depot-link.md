@@ -139,3 +139,35 @@ The fetcher was current after 20 s, and most of the others within 45 s of the fi
 
 Twice, the fetcher's children all left it together, because it "can no longer serve". Its machine was full, and we suppose that it had logged nothing for three seconds. The orphans then all saw the same parent with room, and 25 of them opened streams from it within a tenth of a second.
 The tree settled within seconds each time. A parent that served only the children that it has taken on would avoid that rush. Trains with four cores each may never meet it, but we have not shown that.
+
+## At a tenth of the rates
+
+We had always run the small scenarios on machines whose cores were full, and had put their poor results down to that. On 14 cores that were half idle, they were still poor.
+The rates are a tenth, but a message is still a megabyte. So this is also what a real depot with 50 Mbit/s would do. Each row is one run, with TLS and a fresh seed.
+
+| scenario | commit | seconds to current, median | worst | came compacted | own writes safe, worst |
+|---|---|---|---|---|---|
+| twenty minutes out | `67d9527` | 117 | 166 | **6** | 18.0 |
+| twenty minutes out | `ef14152` | 134 | 162 | **3** | 34.0 |
+| the link halved | `ef14152` | 71 | 95 | 0 | 19.8 |
+| a quarter on slow links: the other 29, by their logs | `ef14152` | 31 | 33 | 0 | |
+| the ten slow ones, whose links need about 250 s | `ef14152` | 251 | 415 | 1 | 110 |
+
+**The first six** had moved to the second depot, and run beside its 39 lagging streams. A stream leaves the schedule once it is within 100,000 writes of the end, which at that rate is long before it stops filling the link. So the depot saw no crowd.
+We first added the time that the crowd's bytes would take to drain, and then a probe when the crowd ends. Neither passed the new tests. What did was to count streams whose confirmations are late, scheduled or not, and to stay in doubt while the link stays as full as the crowd had left it.
+
+**The next three** were at the first depot, where 20 trains were running at a time in place of five. We guessed that probes were too short for such large messages, and the simulator, given larger messages, showed nothing wrong.
+So we logged the estimator twice a second in real processes, after five minutes out. Both runs showed the same two faults, and neither was the probe.
+
+1. Trains that start cold say that they are busy, and the depot let half as many again run each period, up to 30, on a link that was already full.
+2. Those all reached their last two megabytes together, and left the schedule. Their bytes still filled the link but were no longer counted, so the link seemed to have room, and the uncrowded rate fell from 15 Mbit/s to 2 or 3. From then on a share passed for a train's own link.
+
+`c18ee21` has three mends, two of them behind switches.
+
+| five minutes out | seconds to current, median | worst | own writes safe, worst | the uncrowded rate while trains waited, Mbit/s |
+|---|---|---|---|---|
+| before, two runs | 40.7 / 34.4 | 47.6 / 40.6 | 18.2 / 19.9 | fell to 3.4 / 2.2 |
+| **tails go on being measured, and busy trains get room only while each has half the uncrowded rate (kept)** | 30.2 | 35.5 | 3.3 | 14.9, and 5.7 at the very end |
+| that, and tails take room as well | 31.3 | 36.4 | 28.6 | fell to 9.8 |
+
+In the simulator, over 15 seeds of nine cases, the kept mends change no mean by over 4 s, and letting tails take room adds one or two seconds. **No test holds the kept mends,** since the simulator does not show the faults.
