@@ -67,9 +67,9 @@
 | A gap of a few large writes after many small ones skipped the depot's queue, and went at 479 Mbit/s where `--uplink` said 8 | the same | A gap is sized by its own segments, and not by the whole log's mean. |
 | A depot with a full disk filled its heap with its 39 trains' small writes, in about two hours of them | the same | A window also counts messages. |
 
-## The last two attacks
+## The last three attacks
 
-The first was aimed at a day's changes, and the second at the mends for what the first had found. Each row has a test that failed before its mend.
+The first was aimed at a day's changes, and each of the others at the mends for what the one before had found. Each row has a test that failed before its mend.
 
 | the fault | attack | the mend |
 |---|---|---|
@@ -79,14 +79,17 @@ The first was aimed at a day's changes, and the second at the mends for what the
 | A moment's link with an empty depot pinned a train's whole log | first | Writes that have left the log already hold nothing back. |
 | 128 trains with full disks starved a healthy one, on an idle link | first | A stalled backlog takes no slot. |
 | A snapshot was kept for ever for a train whose disk had hung | first | It goes after five minutes without a confirmation, and such a train asks for no other. **Our first mend** cancelled the new stream, and so dropped the lease of any train whose disk was merely busy. |
-| A depot that restarted more often than its retention never forgot a scrapped fellow, and so never took a train's only copies | both | The absence is saved. The first mend missed fellows that are listed with `--peer`. |
-| A depot with no `--peer` never said that it was cut off | both | It goes by the fellows that it has known. |
+| A depot that restarted more often than its retention never forgot a scrapped fellow, and so never took a train's only copies | first, second | The absence is saved. The first mend missed fellows that are listed with `--peer`. |
+| A depot with no `--peer` never said that it was cut off | all three | It goes by the fellows that it has known, until they are retired. |
 | A depot that was upgraded from 0.1.0 kept 4 of its 39 leases | first | A lease with no process in its name has no namesakes. |
 | **One flipped bit in a spooled snapshot was sent again and again,** so no train that needed it ever caught up | second | Each chunk has a checksum. |
-| **A sector that could not be read stopped the replica at every start,** or gave 500 for good | second | It counts as damage. At the end of the log it is never taken for a torn tail. |
+| A sector of the log that could not be read stopped a depot whenever a train asked for it, and one of a half-received snapshot stopped a train at every start | second, third | Both count as damage. Elsewhere such a sector still needs an operator: see below. |
 | **If the store found the disk full before the log did, the log gave up nothing,** and the train stayed behind for hours | second | Either makes the log give way. |
 | After damage to the store, the log that was set aside kept the room that the snapshot needed | second | Its segments go if a linked peer holds them. |
 | Damage to the end of the lineage cost a sound store, though the open segment declared the same clock | second | Both are read. |
 
-The store's side of the unreadable sector was shown only by hand, with a real process whose reads were made to fail. Three of the second attack's thirteen findings were regressions from our mends, made within the hour.
+**One of our mends lost saved writes.** In `5701016` every refused read counted as damage, and the log's reader gave zeros for it. The third attack failed the reads of one start only. The log was set aside, salvage found nothing readable
+that was not held, and deleted it, with 201 unsent writes. One failed read also condemned a sound store. Bad bytes stay bad, but a refusal may pass, so we took that mend back wherever the data may be the only copy. It was never released.
+
+Three of the second attack's thirteen findings, and three of the third's five, were regressions from mends made within the hour.
 The attackers' other findings are [limits](../docs/limits.md): slow live streams' memory, and `unsent_writes` while writes wait in `salvage/`.

@@ -1,6 +1,5 @@
 package tideline.log;
 
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 
@@ -44,7 +43,7 @@ public final class ByteRepair {
 
     private int mendFrames() {
         int mended = 0;
-        for (long offset = firstUnreadable(0); tryToMendFrameAt(offset); offset = firstUnreadable(offset)) {
+        for (long offset = firstUnreadable(0); mendFrameAt(offset); offset = firstUnreadable(offset)) {
             file.sync();
             mended++;
         }
@@ -53,15 +52,6 @@ public final class ByteRepair {
 
     private long firstUnreadable(long from) {
         return new LogFrameReader(file, salt, from).skipTo(limit);
-    }
-
-    /** A sector that the disk cannot read is more than one wrong byte. */
-    private boolean tryToMendFrameAt(long offset) {
-        try {
-            return mendFrameAt(offset);
-        } catch (UncheckedIOException _) {
-            return false;
-        }
     }
 
     private boolean mendFrameAt(long offset) {

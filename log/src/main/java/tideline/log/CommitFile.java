@@ -69,8 +69,6 @@ final class CommitFile implements AutoCloseable {
                 throw new MalformedException("the frame at byte %d was synced, and is unreadable".formatted(firstBad));
             }
         }
-        // It may have held the last commit, and may yet be read another day, so it is not cut off as a torn tail.
-        MalformedException.unless(!frames.hasMetBadSector(), "the disk cannot read a part of it");
         return end;
     }
 

@@ -1,8 +1,5 @@
 package tideline.log;
 
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
@@ -15,14 +12,11 @@ final class LogFrameReader {
 
     private static final int READ_AHEAD_BYTES = 32 << 10;
 
-    private static final int SECTOR_BYTES = 4 << 10;
-
     private final Disk.File file;
     private final long salt;
     private long offset;
     private byte[] window = {};
     private long windowOffset;
-    private boolean hasMetBadSector;
 
     LogFrameReader(Disk.File file, long salt, long offset) {
         this.file = file;
@@ -33,11 +27,6 @@ final class LogFrameReader {
     /** Where the next frame starts. */
     long offset() {
         return offset;
-    }
-
-    /** Whether the disk has refused to give some bytes. Their frames count as unreadable, like any other that is damaged. */
-    boolean hasMetBadSector() {
-        return hasMetBadSector;
     }
 
     /** What the head frame holds after the version. */
@@ -91,7 +80,7 @@ final class LogFrameReader {
 
     private byte[] copy(long from, int length) {
         if (length > READ_AHEAD_BYTES || !load(from, length)) {
-            return read(from, length);
+            return file.read(from, length);
         }
         int at = (int) (from - windowOffset);
         return Arrays.copyOfRange(window, at, at + length);
@@ -99,35 +88,9 @@ final class LogFrameReader {
 
     private boolean load(long from, int length) {
         if (from < windowOffset || from + length > windowOffset + window.length) {
-            window = read(from, READ_AHEAD_BYTES);
+            window = file.read(from, READ_AHEAD_BYTES);
             windowOffset = from;
         }
         return from + length <= windowOffset + window.length;
-    }
-
-    private byte[] read(long from, int length) {
-        try {
-            return file.read(from, length);
-        } catch (UncheckedIOException _) {
-            return readBySector(from, Math.clamp(file.size() - from, 0, length));
-        }
-    }
-
-    /** Leaves zeros for the sectors that fail again. */
-    private byte[] readBySector(long from, int length) {
-        ByteBuffer bytes = ByteBuffer.allocate(length);
-        for (int done = 0; done < length; ) {
-            int part = (int) Math.min(length - done, SECTOR_BYTES - (from + done) % SECTOR_BYTES);
-            try {
-                bytes.put(done, file.read(from + done, part));
-            } catch (UncheckedIOException failure) {
-                if (failure.getCause() instanceof ClosedChannelException) {
-                    throw failure;
-                }
-                hasMetBadSector = true;
-            }
-            done += part;
-        }
-        return bytes.array();
     }
 }

@@ -1,5 +1,6 @@
 package tideline.log;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
@@ -60,12 +61,12 @@ final class SealedFiles {
 
     /** True if the segment can now be read to its end. */
     boolean repair(Segment segment) {
-        synchronized (this) {
-            ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
-        }
         try {
+            synchronized (this) {
+                ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
+            }
             return !blocksOf(segment).isEmpty();
-        } catch (MalformedException _) {
+        } catch (MalformedException | UncheckedIOException _) {
             return false;
         }
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -84,8 +85,10 @@ class LogDamageTest {
         log.close();
         disk.refuseReadsAt(last, disk.sizeOf(last) - 1);
 
-        assertThrows(LogDamagedException.class, () -> Log.open(disk, new Lineage(), LIMITS));
-        assertEquals(0, ByteRepair.mend(disk));
+        long size = disk.sizeOf(last);
+
+        assertThrows(UncheckedIOException.class, () -> Log.open(disk, new Lineage(), LIMITS));
+        assertEquals(size, disk.sizeOf(last));
     }
 
     @Test

@@ -263,7 +263,11 @@ public final class Replica {
     /** Takes a replica that will not come back off every depot's view of the fleet. */
     public Optional<FleetView.Retirement> retire(String name) {
         env.loop().requireCurrent();
-        return links.fleetTracker().map(tracker -> tracker.retire(name));
+        Optional<FleetView.Retirement> outcome = links.fleetTracker().map(tracker -> tracker.retire(name));
+        if (outcome.orElse(null) == FleetView.Retirement.RETIRED) {
+            depots.retire(name);
+        }
+        return outcome;
     }
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
@@ -304,8 +308,9 @@ public final class Replica {
             scheduler.tick(links.streamCount());
             logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());
             committer.lookForRoom();
-            logMaintenance.tick(committer.isDiskFull() || applier.foundDiskFull());
-            snapshots.tick(committer.isDiskFull());
+            boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull();
+            logMaintenance.tick(needsRoom);
+            snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
             salvager.tick(!stateTracker.awaitsDepot(), wantsRoom() ? links::heldByPeers : List::of);
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());

@@ -1,5 +1,6 @@
 package tideline.base.disk;
 
+import java.io.UncheckedIOException;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
@@ -40,10 +41,10 @@ public final class FramedFile implements AutoCloseable {
 
     /** @throws MalformedException if no sound frame of at most {@code maxBytes} starts there */
     public byte[] read(long offset, int maxBytes) {
-        ByteReader header = new ByteReader(file.read(offset, HEADER_BYTES));
+        ByteReader header = new ByteReader(bytesAt(offset, HEADER_BYTES));
         int length = header.fixedInt();
         MalformedException.unless(length > 0 && length <= maxBytes, "bad frame length");
-        byte[] frame = file.read(offset + HEADER_BYTES, length);
+        byte[] frame = bytesAt(offset + HEADER_BYTES, length);
         MalformedException.unless(header.fixedInt() == Checksums.of(frame, 0, frame.length), "bad frame checksum");
         return frame;
     }
@@ -73,5 +74,13 @@ public final class FramedFile implements AutoCloseable {
     @Override
     public void close() {
         file.close();
+    }
+
+    private byte[] bytesAt(long offset, int length) {
+        try {
+            return file.read(offset, length);
+        } catch (UncheckedIOException failure) {
+            throw Disk.asDamage(failure);
+        }
     }
 }

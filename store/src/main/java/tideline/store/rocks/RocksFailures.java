@@ -14,13 +14,10 @@ final class RocksFailures {
 
     static RuntimeException of(RocksDBException failure) {
         Status status = failure.getStatus();
-        String message = String.valueOf(failure.getMessage());
-        // Nobody else deletes RocksDB's files, so one that is not there was lost, or its name was garbled. A read that
-        // the disk refuses is how most disks report a bad sector, and how some file systems report a bad checksum.
+        // Nobody else deletes RocksDB's files, so one that is not there was lost, or its name was garbled.
         if ((status != null && status.getCode() == Status.Code.Corruption)
-                || message.contains("No such file")
-                || message.contains("While pread")) {
-            return new StoreDamagedException("the store is damaged: " + message, failure);
+                || String.valueOf(failure.getMessage()).contains("No such file")) {
+            return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure);
         }
         // Java has no name for "compaction too large", nor for a dropped column family, which cannot happen here.
         return status != null

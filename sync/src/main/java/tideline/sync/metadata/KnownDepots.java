@@ -1,6 +1,8 @@
 package tideline.sync.metadata;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tideline.sync.host.Environment;
@@ -22,7 +24,9 @@ public final class KnownDepots {
 
     private final Environment env;
     private final SortedMap<String, Sighting> byName = new TreeMap<>();
-    private boolean hasForgottenAny;
+
+    /** By this run. They are no longer waited for, but may only be beyond a long partition. */
+    private final Set<String> forgotten = new HashSet<>();
 
     public KnownDepots(Environment env, List<KnownDepot> saved) {
         this.env = env;
@@ -33,12 +37,24 @@ public final class KnownDepots {
 
     /** Called as a link comes up, and as it ends. */
     public void note(String name, int version, boolean isLinked) {
+        forgotten.remove(name);
         byName.put(name, new Sighting(version, env.nowMillis(), isLinked));
     }
 
     public void forgetLongAbsent() {
         long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();
-        hasForgottenAny |= byName.values().removeIf(depot -> !depot.isLinked() && depot.atMillis() <= sinceMillis);
+        byName.forEach((name, depot) -> {
+            if (!depot.isLinked() && depot.atMillis() <= sinceMillis) {
+                forgotten.add(name);
+            }
+        });
+        byName.keySet().removeAll(forgotten);
+    }
+
+    /** An operator has said that it is gone for good. */
+    public void retire(String name) {
+        byName.remove(name);
+        forgotten.remove(name);
     }
 
     public boolean isAnyAbsent() {
@@ -47,7 +63,7 @@ public final class KnownDepots {
 
     /** False if this run has known none. Having forgotten them all does not make it so. */
     public boolean areAllAbsent() {
-        return (hasForgottenAny || !byName.isEmpty())
+        return !(forgotten.isEmpty() && byName.isEmpty())
                 && byName.values().stream().noneMatch(Sighting::isLinked);
     }
 
