@@ -336,3 +336,20 @@ On 12 cores, shared at first with a test suite.
 | 0d42c13b with `store-index-kills-the-dead` | 740567886 | three index scenarios | held, so **the bug escaped** |
 | 0d42c13b with three faults put in | 453061825 | three of the new five | All three failed, as they should. |
 | 0d42c13b | 161205902 | the new five, `compacted_or_exact`, and three that share code with them | held |
+
+## Repeated after the mends since 0d42c13b
+
+The eighth checker wrote none of Tideline. **At 3e115d5a all 99 scenarios and all 53 claims held,** in the only run made: seed 27053039, seven at a time on 14 shared cores, in 825 s.
+
+No scenario was added, so the run shows that those mends broke nothing that the audit sees. Of the new claims it holds only that a train which lists no depot is never `current`.
+It reaches, but does not single out, a train that keeps writes which its depot has lost, and a queue's last megabytes.
+
+**By hand,** once, with real processes, no load and a retention of 30 s: a depot with no `--peer` lost the only depot that dials it. Its train said `depot_cut_off` after 10 s, still did beyond the retention,
+and stopped when the link healed. That survived an early restart of the depot, but not one after the retention, as limits.md says. The depot itself said `current`, where one that lists its peer says `offline`.
+
+**Not checked.** Unreadable sectors. Damage to a snapshot that is kept for sending, other than a prepared one. The log giving way to a store or a snapshot that has no room. A fellow's absence counted over restarts.
+The five minutes after which a stalled snapshot is dropped. Half the uncrowded rate for busy trains. The other new limits, and every figure.
+
+**A test that its author changed.** `AbsentFellowTest.aScrappedFellowThatIsStillListedIsForgottenToo` lost its closing check of convergence in 57010165. The reason was sound, since that depot is rightly `offline`.
+But the test was **weaker:** it no longer asked that the writes are shown, that none is lost, or that none is left unsent. It now asks that, and for each replica's state, and then takes the peer off the list and converges.
+It fails without the mend. The other tests from that attack are unchanged.

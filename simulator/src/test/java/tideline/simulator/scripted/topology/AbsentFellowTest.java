@@ -1,12 +1,16 @@
 package tideline.simulator.scripted.topology;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CURRENT;
+import static tideline.sync.model.ReplicaState.OFFLINE;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaSettings;
 
 /** A depot that no peer line names is known to the others only because it has dialled them. */
 class AbsentFellowTest extends Script {
@@ -18,11 +22,25 @@ class AbsentFellowTest extends Script {
         finish();
     }
 
-    /** A depot that lists only a scrapped peer is rightly offline for good, so this fleet cannot end up all current. */
+    /** A depot that lists only a scrapped peer is rightly offline, until its operator takes that peer off the list. */
     @RepeatedTest(SEEDS)
     void aScrappedFellowThatIsStillListedIsForgottenToo() {
         List<Machine> depots = addDepots(2);
-        restartUntilForgotten(depots.getFirst(), depots.getLast());
+        Machine depot = depots.getFirst();
+        restartUntilForgotten(depot, depots.getLast());
+        Machine train = fleet.at("train-1");
+        fleet.runFor(ofSeconds(60));
+
+        for (Machine machine : List.of(depot, train)) {
+            assertEquals(fleet.clients().saved(), machine.shown(), fleet::toString);
+            assertEquals(0, machine.status().unsentWrites(), fleet::toString);
+        }
+        assertEquals(OFFLINE, depot.state());
+        assertEquals(CURRENT, train.state());
+        assertTrue(train.status().depotCutOff(), fleet::toString);
+
+        depot.restartWith(withNoPeers(depot.settings()));
+        finish();
     }
 
     @RepeatedTest(SEEDS)
@@ -52,6 +70,11 @@ class AbsentFellowTest extends Script {
 
         assertTrue(train.status().depotCutOff(), fleet::toString);
         finish();
+    }
+
+    private static ReplicaSettings withNoPeers(ReplicaSettings old) {
+        return new ReplicaSettings(old.name(), old.role(), old.address(), List.of(), old.fleet())
+                .withTuning(old.tuning());
     }
 
     private void restartUntilForgotten(Machine depot, Machine fellow) {
