@@ -67,7 +67,7 @@
 | A gap of a few large writes after many small ones skipped the depot's queue, and went at 479 Mbit/s where `--uplink` said 8 | the same | A gap is sized by its own segments, and not by the whole log's mean. |
 | A depot with a full disk filled its heap with its 39 trains' small writes, in about two hours of them | the same | A window also counts messages. |
 
-## The last three attacks
+## The last four attacks
 
 The first was aimed at a day's changes, and each of the others at the mends for what the one before had found. Each row has a test that failed before its mend.
 
@@ -83,13 +83,14 @@ The first was aimed at a day's changes, and each of the others at the mends for 
 | A depot with no `--peer` never said that it was cut off | all three | It goes by the fellows that it has known, until they are retired. |
 | A depot that was upgraded from 0.1.0 kept 4 of its 39 leases | first | A lease with no process in its name has no namesakes. |
 | **One flipped bit in a spooled snapshot was sent again and again,** so no train that needed it ever caught up | second | Each chunk has a checksum. |
-| A sector of the log that could not be read stopped a depot whenever a train asked for it, and one of a half-received snapshot stopped a train at every start | second, third | Both count as damage. Elsewhere such a sector still needs an operator: see below. |
+| A sector of a half-received snapshot that could not be read stopped a train at every start | third | It counts as damage. In the log or the store such a sector still needs an operator: see below. |
 | **If the store found the disk full before the log did, the log gave up nothing,** and the train stayed behind for hours | second | Either makes the log give way. |
 | After damage to the store, the log that was set aside kept the room that the snapshot needed | second | Its segments go if a linked peer holds them. |
 | Damage to the end of the lineage cost a sound store, though the open segment declared the same clock | second | Both are read. |
 
 **One of our mends lost saved writes.** In `5701016` every refused read counted as damage, and the log's reader gave zeros for it. The third attack failed the reads of one start only. The log was set aside, salvage found nothing readable
-that was not held, and deleted it, with 201 unsent writes. One failed read also condemned a sound store. Bad bytes stay bad, but a refusal may pass, so we took that mend back wherever the data may be the only copy. It was never released.
+that was not held, and deleted it, with 201 unsent writes. One failed read also condemned a sound store. Bad bytes stay bad, but a refusal may pass, so we took that mend back, except for streams and the scrub.
+A fourth attack showed that even those were unsafe: a passing refusal had the log cut past unsent writes, and a later fault in the store then lost them. So the log is as it was, and stops. Neither mend was released.
 
 Three of the second attack's thirteen findings, and three of the third's five, were regressions from mends made within the hour.
 The attackers' other findings are [limits](../docs/limits.md): slow live streams' memory, and `unsent_writes` while writes wait in `salvage/`.

@@ -1,8 +1,6 @@
 package tideline.log;
 
-import java.io.UncheckedIOException;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.record.block.Block;
@@ -32,7 +30,7 @@ final class BlockCursor {
 
     /** Throws {@link MalformedException} at damage. */
     Block next() {
-        while (nextFrame() instanceof LogFrame frame) {
+        while (frames.next() instanceof LogFrame frame) {
             if (frame.kind() == LogFrame.Kind.DATA) {
                 Block block = Block.parse(frame.payload());
                 position += block.writeCount();
@@ -41,17 +39,5 @@ final class BlockCursor {
             }
         }
         throw new MalformedException("the frame at byte %d is unreadable".formatted(frames.offset()));
-    }
-
-    /**
-     * Here a read that the disk refuses can count as damage, since an open log is cut only past what the store has. In
-     * recovery and salvage it must not: the disk may give tomorrow what is the only copy.
-     */
-    private @Nullable LogFrame nextFrame() {
-        try {
-            return frames.next();
-        } catch (UncheckedIOException failure) {
-            throw Disk.asDamage(failure);
-        }
     }
 }

@@ -1,6 +1,5 @@
 package tideline.log;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
@@ -61,12 +60,12 @@ final class SealedFiles {
 
     /** True if the segment can now be read to its end. */
     boolean repair(Segment segment) {
+        synchronized (this) {
+            ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
+        }
         try {
-            synchronized (this) {
-                ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
-            }
             return !blocksOf(segment).isEmpty();
-        } catch (MalformedException | UncheckedIOException _) {
+        } catch (MalformedException _) {
             return false;
         }
     }

@@ -2,7 +2,6 @@ package tideline.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -62,24 +61,20 @@ class LogDamageTest {
         }
     }
 
+    /** Damage has the log cut, but a refusal may pass, and what is cut may be writes that no peer has. */
     @Test
-    void anUnreadableSectorOfASealedSegmentIsDamage() {
+    void anUnreadableSectorOfASealedSegmentIsNotTakenForDamage() {
         Log log = Log.open(disk, new Lineage(), LIMITS);
-        disk.refuseReadsAt("000000000002.log", disk.sizeOf("000000000002.log") / 2);
+        disk.refuseReadsAt("000000000001.packed", disk.sizeOf("000000000001.packed") / 2);
 
-        LogRead read = log.read(0, Long.MAX_VALUE, history.heldAt(0), 1 << 20);
-        while (read instanceof LogRead.Found sound && !sound.blocks().isEmpty()) {
-            read = log.read(sound.next(), Long.MAX_VALUE, history.heldAt(0), 1 << 20);
-        }
-
-        assertFalse(log.repair(assertInstanceOf(LogRead.Damaged.class, read)));
+        assertThrows(UncheckedIOException.class, () -> log.read(0, Long.MAX_VALUE, history.heldAt(0), 1 << 20));
     }
 
     @Test
     void anUnreadableSectorAtTheEndIsNotTakenForATornTail() {
-        Log log = Log.open(disk, new Lineage(), LogLimits.of(60_000, 1 << 20));
+        Log log = Log.open(disk, new Lineage(), new LogLimits(100_000, Long.MAX_VALUE, 1 << 20));
         String last = SegmentName.among(disk.list()).getLast().file();
-        while (disk.sizeOf(last) < 10_000) {
+        while (disk.sizeOf(last) < 50_000) {
             log.append(history.next(2), 0);
         }
         log.close();
@@ -88,6 +83,7 @@ class LogDamageTest {
         long size = disk.sizeOf(last);
 
         assertThrows(UncheckedIOException.class, () -> Log.open(disk, new Lineage(), LIMITS));
+        assertThrows(UncheckedIOException.class, () -> ByteRepair.mend(disk));
         assertEquals(size, disk.sizeOf(last));
     }
 

@@ -264,7 +264,8 @@ public final class Replica {
     public Optional<FleetView.Retirement> retire(String name) {
         env.loop().requireCurrent();
         Optional<FleetView.Retirement> outcome = links.fleetTracker().map(tracker -> tracker.retire(name));
-        if (outcome.orElse(null) == FleetView.Retirement.RETIRED) {
+        // It is not listed if it was retired at another depot.
+        if (outcome.orElse(null) != FleetView.Retirement.STILL_LINKED) {
             depots.retire(name);
         }
         return outcome;

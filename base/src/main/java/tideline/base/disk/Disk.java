@@ -1,28 +1,18 @@
 package tideline.base.disk;
 
-import java.io.UncheckedIOException;
-import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.MalformedException;
 
 /**
  * One flat folder of files, real or simulated. Safe for use by several threads.
  *
  * <p>A crash may lose or tear whatever was written since a file's last {@link File#sync}, and undo whatever was
  * created, renamed or deleted since the last {@link #syncFolder}. Lack of room throws {@link DiskFullException}, and
- * any other failure {@link UncheckedIOException}.
+ * any other failure {@link java.io.UncheckedIOException}.
  */
 public interface Disk {
     /** Ends the name of a file that {@link #replace} has not finished. */
     String DRAFT = ".new";
-
-    /** For a failed read of data that can be replaced. An interrupt closes a file, and says nothing of the disk. */
-    static RuntimeException asDamage(UncheckedIOException failure) {
-        return failure.getCause() instanceof ClosedChannelException
-                ? failure
-                : new MalformedException("the disk cannot read it: " + failure.getMessage());
-    }
 
     /** Creates the file if it is not there. */
     File open(String name);

@@ -1,6 +1,7 @@
 package tideline.base.disk;
 
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
@@ -76,11 +77,14 @@ public final class FramedFile implements AutoCloseable {
         file.close();
     }
 
+    /** These files can all be made again, so a read that the disk refuses counts as damage. An interrupt does not. */
     private byte[] bytesAt(long offset, int length) {
         try {
             return file.read(offset, length);
         } catch (UncheckedIOException failure) {
-            throw Disk.asDamage(failure);
+            throw failure.getCause() instanceof ClosedChannelException
+                    ? failure
+                    : new MalformedException("the disk cannot read it: " + failure.getMessage());
         }
     }
 }
