@@ -171,3 +171,5 @@ So we logged the estimator twice a second in real processes, after five minutes 
 | that, and tails take room as well | 31.3 | 36.4 | 28.6 | fell to 9.8 |
 
 In the simulator, over 15 seeds of nine cases, the kept mends change no mean by over 4 s, and letting tails take room adds one or two seconds. **No test holds the kept mends,** since the simulator does not show the faults.
+
+With them, at `9807006`, twenty minutes out took 107 s at the median and 173 at worst, and **no train came compacted**. That is one run. The slowest train's own writes took 25 s to be safe, and we have not found why.
