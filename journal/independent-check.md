@@ -353,3 +353,17 @@ The five minutes after which a stalled snapshot is dropped. Half the uncrowded r
 **A test that its author changed.** `AbsentFellowTest.aScrappedFellowThatIsStillListedIsForgottenToo` lost its closing check of convergence in 57010165. The reason was sound, since that depot is rightly `offline`.
 But the test was **weaker:** it no longer asked that the writes are shown, that none is lost, or that none is left unsent. It now asks that, and for each replica's state, and then takes the peer off the list and converges.
 It fails without the mend. The other tests from that attack are unchanged.
+
+## Five attacks
+
+Each attacker wrote none of Tideline, and had the source. Each after the first was aimed at the mends for the one before. [The bugs](bugs.md#the-last-four-attacks) have what was mended.
+
+| attacked | findings | of which lost saved writes |
+|---|---|---|
+| 0d42c13b | 12 | 1, mended |
+| ef141525 | 13 | 0 |
+| 3e115d5a | 5 | 1, made by a mend, and taken back |
+| 8d6f7d8b | 6 | 2: one made by a mend and taken back, and one that is [a limit](../docs/limits.md#the-store-and-snapshots), a destroyed last sector |
+| 3513d09b | 5 | that limit again. It was worse than we had written: 35 commits, and a depot with no peers that says `current` without them. |
+
+The last attack led to changes only in the documents and in tests. Two tests of unreadable sectors changed with the design, and the last two attackers found each less strict than it should be. We added what they asked for, and nobody has judged that.

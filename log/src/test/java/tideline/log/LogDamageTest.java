@@ -68,6 +68,11 @@ class LogDamageTest {
         disk.refuseReadsAt("000000000001.packed", disk.sizeOf("000000000001.packed") / 2);
 
         assertThrows(UncheckedIOException.class, () -> log.read(0, Long.MAX_VALUE, history.heldAt(0), 1 << 20));
+        assertThrows(UncheckedIOException.class, () -> log.checkSegmentAfter(0));
+        assertThrows(UncheckedIOException.class, () -> log.repair(new LogRead.Damaged(1)));
+
+        assertEquals(0, log.extent().start());
+        assertFalse(isNoticed(disk.copy(), "once the disk reads again"));
     }
 
     @Test
@@ -80,11 +85,9 @@ class LogDamageTest {
         log.close();
         disk.refuseReadsAt(last, disk.sizeOf(last) - 1);
 
-        long size = disk.sizeOf(last);
-
         assertThrows(UncheckedIOException.class, () -> Log.open(disk, new Lineage(), LIMITS));
         assertThrows(UncheckedIOException.class, () -> ByteRepair.mend(disk));
-        assertEquals(size, disk.sizeOf(last));
+        assertFalse(isNoticed(disk.copy(), "once the disk reads again"));
     }
 
     @Test
