@@ -64,7 +64,8 @@ final class CapacityEstimator {
     private boolean growing;
     private boolean hasRoom;
 
-    void add(Sample sample) {
+    /** @param isHandover whether a transfer is ending. Its last bytes go unreported, so a full link may seem to have room. */
+    void add(Sample sample, boolean isHandover) {
         Sample before = recent.isEmpty() ? sample : recent.getLast();
         growing = sample.total() > NOISE * capacity();
         // If the link had shrunk, or other traffic had taken it, each transfer would have slowed as well.
@@ -74,7 +75,7 @@ final class CapacityEstimator {
         periodsUntilProbe--;
         // For one period, a transfer only seems alone while the end of another, which counts as urgent, goes out.
         boolean isAlone = sample.load() < NOISE && (isProbing() || before.load() < NOISE);
-        if (isAlone || (hasRoom && hadRoom)) {
+        if ((isAlone || (hasRoom && hadRoom)) && (!isHandover || sample.typical() * NOISE > uncrowdedRate)) {
             uncrowdedRate = Math.max(sample.typical(), before.typical());
             uncrowdedLoad = sample.load();
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;

@@ -26,6 +26,9 @@ final class LinkMeter {
     /** A peer's own measure of its rate reaches back about this far. */
     private static final long DOUBT_MILLIS = 10_000;
 
+    /** After a backlog's last report, the bytes that it never reports may fill the link for about this long. */
+    private static final long HANDOVER_MILLIS = 2_000;
+
     /** One that fell behind with a crowd owes its gap to load, even once it is the last, and is not compacted for this long. */
     private static final long STRAGGLING_MILLIS = 300_000;
 
@@ -59,6 +62,7 @@ final class LinkMeter {
     private double peakSentRate;
 
     private double peakUncrowdedRate;
+    private long handoverUntilMillis = Long.MIN_VALUE;
     private long crowdedUntilMillis = Long.MIN_VALUE;
     private long urgentCrowdUntilMillis = Long.MIN_VALUE;
 
@@ -93,6 +97,9 @@ final class LinkMeter {
         List<ScheduledBacklog> all = new ArrayList<>(scheduled);
         all.addAll(draining.values());
         all.forEach(backlog -> backlog.measure(periodMillis));
+        if (!draining.isEmpty()) {
+            handoverUntilMillis = nowMillis + HANDOVER_MILLIS;
+        }
         draining.values().removeIf(backlog -> backlog.bytesPerSecond() == 0 || backlog.isUrgent());
 
         List<ScheduledBacklog> urgent =
@@ -188,7 +195,7 @@ final class LinkMeter {
         roomForBusyPeers = isWorthMore && BUSY_ONE_IN * busy >= steady.size() ? Math.ceilDiv(3 * steady.size(), 2) : 0;
         // While the depot cannot read fast enough, the little that arrives says nothing about its link.
         if (total > 0 && !steady.stream().allMatch(backlog -> backlog.sender.isLimitedBySource())) {
-            backlogs.add(new CapacityEstimator.Sample(total, squares / total));
+            backlogs.add(new CapacityEstimator.Sample(total, squares / total), periodStartMillis < handoverUntilMillis);
         }
         measured.forEach(backlog -> backlog.weighAgainst(backlogs.uncrowdedRate()));
     }
