@@ -173,3 +173,18 @@ So we logged the estimator twice a second in real processes, after five minutes 
 In the simulator, over 15 seeds of nine cases, the kept mends change no mean by over 4 s, and letting tails take room adds one or two seconds. **No test holds the kept mends,** since the simulator does not show the faults.
 
 With them, at `9807006`, twenty minutes out took 107 s at the median and 173 at worst, and **no train came compacted**. That is one run. The slowest train's own writes took 25 s to be safe, and we have not found why.
+
+At `3513d09` the halved link took 81 s at the median and 107 at worst, with none compacted. That is no better than before, but the machine was busier, and these trains were using 60 to 90% of their cores.
+Thirteen neighbours (`shared-uplink-yard-small.rig`) took 8.8 s at the median and 13.4 at worst, and their own writes were safe within 10.5 s. A yard of 39 needs more sockets than one rig process may have.
+
+### The dip as a backlog ends
+
+The independent check then failed at 8 Mbit/s: of six trains, two went first and the other four all together. A train stops reporting once it has its backlog, so its last bytes are never counted. The total dipped for a second, the link seemed to have room,
+and the share of that moment became the uncrowded rate. It now cannot fall while a backlog is ending, or for two seconds after.
+
+| six runs at once, on six cores | the third train is current after, s | runs that pass the check |
+|---|---|---|
+| before | 72 / 53 / 50 / 68 / 53 / 52 | 1 |
+| after (`321bf56`) | 50 / 51 / 49 / 53 / 50 / 50 | 6 |
+
+In three of the runs before, the last train took only 55 to 58 s, where all the others took about 80. We did not find out why, and the check, which compares the third train with the last, failed those too.

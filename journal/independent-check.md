@@ -367,3 +367,12 @@ Each attacker wrote none of Tideline, and had the source. Each after the first w
 | 3513d09b | 5 | that limit again. It was worse than we had written: 35 commits, and a depot with no peers that says `current` without them. |
 
 The last attack led to changes only in the documents and in tests. Two tests of unreadable sectors changed with the design, and the last two attackers found each less strict than it should be. We added what they asked for, and nobody has judged that.
+
+## The audit after those attacks
+
+The authors ran these, and changed no scenario.
+
+| commit | seed | outcome |
+|---|---|---|
+| 8d6f7d8b | | stopped after a few minutes, when the fourth attack made it out of date |
+| 3513d09b | 825987490 | 98 of 99 held, at a load average of up to 110. **`a_queue_at_an_unstated_rate` failed:** four trains were served together, and so all were late. No answer was wrong. [It is mended](depot-link.md#the-dip-as-a-backlog-ends). |
