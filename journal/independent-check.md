@@ -376,3 +376,4 @@ The authors ran these, and changed no scenario.
 |---|---|---|
 | 8d6f7d8b | | stopped after a few minutes, when the fourth attack made it out of date |
 | 3513d09b | 825987490 | 98 of 99 held, at a load average of up to 110. **`a_queue_at_an_unstated_rate` failed:** four trains were served together, and so all were late. No answer was wrong. [It is mended](depot-link.md#the-dip-as-a-backlog-ends). |
+| 321bf561 | 337086210 | **All 99 held,** in 803 s. Nobody has attacked that last mend. |
