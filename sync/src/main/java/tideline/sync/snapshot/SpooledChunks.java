@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.Checksums;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
 import tideline.store.api.SnapshotChunk;
@@ -24,7 +24,7 @@ final class SpooledChunks implements ChunkSource {
     /** Left to itself, the kernel writes out gigabytes at once, and the log's next fsync waits behind them. */
     private static final long SYNC_EVERY_BYTES = 32 << 20;
 
-    private record Place(long offset, int length, long checksum, byte @Nullable [] completeBefore) {}
+    private record Place(long offset, int length, int checksum, byte @Nullable [] completeBefore) {}
 
     private record Step(Phase phase, @Nullable Place spooled) {}
 
@@ -93,17 +93,11 @@ final class SpooledChunks implements ChunkSource {
     private Optional<SnapshotChunk> tryRead(Place place) {
         try {
             return Optional.of(file.read(place.offset(), place.length()))
-                    .filter(bytes -> checksum(bytes) == place.checksum())
+                    .filter(bytes -> Checksums.of(bytes, 0, bytes.length) == place.checksum())
                     .map(bytes -> new SnapshotChunk(bytes, place.completeBefore()));
         } catch (UncheckedIOException _) {
             return Optional.empty();
         }
-    }
-
-    private static long checksum(byte[] bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return crc.getValue();
     }
 
     private void makeNext(SnapshotReader reader, long offset) {
@@ -129,7 +123,9 @@ final class SpooledChunks implements ChunkSource {
                 if (offset % SYNC_EVERY_BYTES + bytes.length >= SYNC_EVERY_BYTES) {
                     file.sync();
                 }
-                return new Step(Phase.MAKING, new Place(offset, bytes.length, checksum(bytes), completeBefore));
+                return new Step(
+                        Phase.MAKING,
+                        new Place(offset, bytes.length, Checksums.of(bytes, 0, bytes.length), completeBefore));
             }
         } catch (DiskFullException _) {
             outcome = Phase.ABANDONED;
