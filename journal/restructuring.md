@@ -81,7 +81,7 @@ Declined:
 
 The first step left four things undone, and a second, from `48d9b04` to `0d42c13`, did them. The two simulations took 9,347,429 and 1,486,307 steps before it, and exactly as many after.
 
-- `Handshake` came out of `Link`, and `OwnAnnouncements` out of `Session`. No file now has 400 lines.
+- `Handshake` came out of `Link`, and `OwnAnnouncements` out of `Session`. No file of main code now has 400 lines.
 - Outside `record.large`, a large record is only a `StoredRecord`.
 - All live load comes from one `LoadGenerator`, and all made-up histories from one `HistoryBuilder`. The generator sends in order for the rig, whose checks need that, and with overlapping calls for the benchmarks, so that a stall counts against every call.
 - Code that nothing called was removed, with three options of the lab.
