@@ -1,0 +1,30 @@
+# S12. A stranger stalls all HTTPS clients for up to 51 s
+
+Status: open
+
+Scripts: `stranger-websocket-frames-stall-https`
+
+## How it showed
+
+A stranger stalls all HTTPS clients for up to 51 s with empty WebSocket frames. `stranger-websocket-frames-stall-https`. `WebSocketBridge.close` runs again for each frame.
+Its finder saw it in 9 runs of 9, on a crowded machine. It did not show in 7 later runs, so a pass proves nothing, and it needs a test of the handler itself.
+
+## Cause
+
+As above, from reading the source at 0b2edc2.
+
+## Mend
+
+Not tried yet.
+
+## Test
+
+None yet but its scripts.
+
+## Attack
+
+None yet.
+
+## Cost
+
+None yet.
