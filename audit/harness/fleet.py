@@ -1,4 +1,5 @@
 """Real replica processes, known only by their flags, their ports and their data folders."""
+import functools
 import hashlib
 import os
 import random
@@ -27,6 +28,11 @@ def command(*arguments, seconds=60):
     return subprocess.run([TIDELINE, *map(str, arguments)], capture_output=True, text=True, timeout=seconds)
 
 
+@functools.cache
+def knows_flag(program, flag):
+    return flag in subprocess.run([program, "serve", "--help"], capture_output=True, text=True).stdout
+
+
 class Replica:
     def __init__(self, fleet, label, role, flags):
         self.fleet, self.label, self.name, self.role, self.flags = fleet, label, label, role, list(flags)
@@ -53,6 +59,8 @@ class Replica:
         flags += ["--listen", "%s:%d" % self.listen] if self.role == "depot" or any(map(self.is_neighbour, self.links)) else []
         for peer, link in self.links.items():
             flags += ["--neighbour" if self.is_neighbour(peer) else "--peer", link.address]
+        if self.role == "depot" and self.process is None and knows_flag(self.program, "--new-fleet"):
+            flags.append("--new-fleet")  # at its first start only
         return [str(flag) for flag in flags + self.flags]
 
     def launch(self, arguments=None):

@@ -95,7 +95,7 @@ async function allPages(query) {
 
 const folder = mkdtempSync(join(tmpdir(), "tideline-mingo-"));
 const launcher = fileURLToPath(new URL("../../bin/tideline", import.meta.url));
-const flags = ["--name", "depot", "--role", "depot", "--data", folder, "--http", "127.0.0.1:0", "--isolated"];
+const flags = ["--name", "depot", "--role", "depot", "--data", folder, "--http", "127.0.0.1:0", "--isolated", "--new-fleet"];
 const replica = spawn(launcher, ["serve", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
 const url = "http://" + /http=(\S+)/.exec(await once(replica.stdout, "data"))[1];
 

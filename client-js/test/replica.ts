@@ -29,6 +29,7 @@ export class Replica {
     const role = this.name.split("-")[0];
     const settings = { name: this.name, role, data: "data", tokens: "tokens", http: this.http, listen: this.listen };
     const all = [...Object.entries(settings).map(([flag, value]) => `--${flag}=${value}`), ...flags];
+    if (role === "depot" && !this.#process) all.push("--new-fleet");
     this.#process = spawn(LAUNCHER, ["serve", ...all], { cwd: this.#folder, stdio: ["ignore", "pipe", "ignore"] });
     for await (const line of createInterface(this.#process.stdout!)) {
       [, this.http, this.listen] = /http=(\S+) listen=(\S+)/.exec(line) as unknown as [string, string, string];

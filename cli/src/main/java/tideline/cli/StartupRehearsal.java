@@ -47,6 +47,9 @@ public final class StartupRehearsal {
     private static Server start(Path dir, CertificateAuthority fleet, String role, String link)
             throws IOException, GeneralSecurityException, StartupException {
         List<String> args = new ArrayList<>(List.of("serve", "--name=" + role, "--role=" + role, link));
+        if (role.equals("depot")) {
+            args.add("--new-fleet");
+        }
         args.add("--http=127.0.0.1:0");
         args.add("--data=" + dir.resolve(role));
         args.add("--tls=" + fleet.issue(role, List.of(), Duration.ofDays(1)));

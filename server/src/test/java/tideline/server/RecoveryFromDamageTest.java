@@ -232,7 +232,7 @@ class RecoveryFromDamageTest {
     }
 
     private Config config(String name, Role role, long logMaxBytes, String... peers) {
-        var settings = new ReplicaSettings(name, role, null, List.of(peers), null);
+        var settings = new ReplicaSettings(name, role, null, List.of(peers), null).withNewFleet(role == Role.DEPOT);
         var port = TestServer.ANY_PORT;
         return new Config(
                 settings, dir.resolve(name), port, port, Duration.ofHours(6), logMaxBytes, Security.LOOPBACK_ONLY);

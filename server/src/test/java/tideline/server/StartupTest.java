@@ -68,7 +68,7 @@ class StartupTest {
     }
 
     private Config config(String name, Address http, Security security, String... peers) {
-        var settings = new ReplicaSettings(name, Role.DEPOT, null, List.of(peers), null);
+        var settings = new ReplicaSettings(name, Role.DEPOT, null, List.of(peers), null).withNewFleet(true);
         return new Config(settings, dir.resolve("data"), http, ANY_PORT, Duration.ofHours(6), 1 << 30, security);
     }
 

@@ -69,7 +69,7 @@ public final class TestServer implements AutoCloseable {
 
     /** Its data goes in a folder of its name. */
     public static Config config(Path dir, String name, Role role, Security security, String... peers) {
-        var settings = new ReplicaSettings(name, role, null, List.of(peers), null);
+        var settings = new ReplicaSettings(name, role, null, List.of(peers), null).withNewFleet(role == Role.DEPOT);
         Address listen = role == Role.DEPOT ? ANY_PORT : null;
         return new Config(settings, dir.resolve(name), ANY_PORT, listen, Duration.ofHours(6), 1L << 30, security);
     }

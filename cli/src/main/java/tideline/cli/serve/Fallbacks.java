@@ -36,7 +36,7 @@ final class Fallbacks implements IParameterPreprocessor {
             String flag = option.longestName();
             String value = environment.getOrDefault(variable(flag), "");
             value = value.isEmpty() ? file.value(flag.substring(2)) : value;
-            if (value != null && valueOf(flag, given) == null) {
+            if (value != null && valueOf(flag, given) == null && !flag.equals(ServeCommand.NEW_FLEET)) {
                 missing.add(flag + "=" + (option.type() == boolean.class ? ConfigFile.asBoolean(value) : value));
             }
         }
@@ -50,6 +50,9 @@ final class Fallbacks implements IParameterPreprocessor {
                 OptionSpec option = command.findOption("--" + flag);
                 if (option == null) {
                     throw ConfigFile.unusable(path, "'" + flag + "' is not a flag");
+                }
+                if (option.longestName().equals(ServeCommand.NEW_FLEET)) {
+                    throw ConfigFile.unusable(path, flag + " is given once, on the command line");
                 }
                 if (values.size() > 1 && !option.isMultiValue()) {
                     throw ConfigFile.unusable(path, flag + " is set twice");

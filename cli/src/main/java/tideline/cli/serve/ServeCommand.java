@@ -36,11 +36,15 @@ import tideline.sync.model.SyncTuning;
         preprocessor = Fallbacks.class,
         sortOptions = false,
         abbreviateSynopsis = true,
-        footer = "%nA flag that is left out is taken from its variable, such as TIDELINE_LOG_RETENTION, and failing"
-                + " that from the config file. With neither --tls nor --insecure, only loopback addresses are used.")
+        footer =
+                "%nA flag that is left out is taken from its variable, such as TIDELINE_LOG_RETENTION, and failing"
+                        + " that from the config file, except --new-fleet. With neither --tls nor --insecure, only loopback addresses are used.")
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options
 public final class ServeCommand implements Callable<Integer> {
     public static final String DEFAULT_HTTP = "127.0.0.1:7400";
+
+    /** Left in a file or a variable, it would let a depot that has lost its disk take itself for a new fleet. */
+    static final String NEW_FLEET = "--new-fleet";
 
     private static final Duration MIN_PERIOD = Duration.ofSeconds(10);
 
@@ -79,6 +83,12 @@ public final class ServeCommand implements Callable<Integer> {
     @Option(names = "--fleet", paramLabel = "NAME", description = "Refuses the replicas of any other fleet.")
     @Nullable
     String fleet;
+
+    @Option(
+            names = NEW_FLEET,
+            description =
+                    "Lets this depot found a fleet. Give it once, to one depot, and never to replace a lost disk.")
+    boolean newFleet;
 
     @Option(
             names = "--min-peer-version",
@@ -188,6 +198,9 @@ public final class ServeCommand implements Callable<Integer> {
             throw new ParameterException(
                     command.commandLine(), "--min-peer-version must be at most " + ProtocolVersions.NEWEST);
         }
+        if (newFleet && role != Role.DEPOT) {
+            throw new ParameterException(command.commandLine(), NEW_FLEET + " is for a depot");
+        }
         String listenOn = listen == null && role == Role.DEPOT ? "127.0.0.1:7500" : listen;
         Address address = listenOn == null ? null : parse("--listen", listenOn, Address::parse);
         return new Config(
@@ -212,6 +225,7 @@ public final class ServeCommand implements Callable<Integer> {
                                 .toList(),
                         fleet == null ? null : parse("--fleet", fleet, text -> PlainNames.require("fleet", text)))
                 .withNeighbours(neighbours())
+                .withNewFleet(newFleet)
                 .withMinPeerVersion(minPeerVersion)
                 .withReclaimAfter(
                         reclaimAfter == null

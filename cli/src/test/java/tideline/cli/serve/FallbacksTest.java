@@ -48,6 +48,17 @@ class FallbacksTest {
     }
 
     @Test
+    void aFleetIsFoundedFromTheCommandLineAlone() throws Exception {
+        assertEquals(List.of(), Fallbacks.missingArguments(List.of(), serve, Map.of("TIDELINE_NEW_FLEET", "1")));
+
+        Path file = Files.writeString(dir.resolve("conf"), "new-fleet = true\n");
+        var refusal = assertThrows(
+                ParameterException.class,
+                () -> Fallbacks.missingArguments(List.of("--config=" + file), serve, Map.of()));
+        assertTrue(refusal.getMessage().contains("command line"), refusal.getMessage());
+    }
+
+    @Test
     void aMisspeltSettingIsNotPassedOver() throws Exception {
         Path file = Files.writeString(dir.resolve("conf"), "log-retension = 1h\n");
         var environment = Map.of("TIDELINE_CONFIG", file.toString());

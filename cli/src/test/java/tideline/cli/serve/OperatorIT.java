@@ -51,7 +51,7 @@ class OperatorIT {
 
     @Test
     void aMistakeIsUndoneFromABackup() throws Exception {
-        configure(serve());
+        configure(serve("--new-fleet"));
         run(0, "put", "defects", "D1", "{\"severity\":5}");
         run(0, "backup", "saved");
         run(0, "delete", "defects", "D1");
@@ -68,7 +68,7 @@ class OperatorIT {
     @ParameterizedTest
     @ValueSource(strings = {"backup", "export"})
     void aFileIsOverwrittenOnlyOnRequest(String command) throws Exception {
-        configure(serve());
+        configure(serve("--new-fleet"));
         Path file = Files.writeString(dir.resolve("saved"), "yesterday's");
 
         assertTrue(run(2, command, "saved").contains("--overwrite"));

@@ -95,7 +95,8 @@ class ServeIT {
     private Process serve(Path scratch, String... javaOptions) throws IOException {
         Path config =
                 Files.writeString(dir.resolve("conf"), "http = 127.0.0.1:0\nlisten = 127.0.0.1:0\ninsecure = false\n");
-        var command = new ProcessBuilder(LAUNCHER, "serve", "--role", "depot", "--config", config.toString());
+        var command =
+                new ProcessBuilder(LAUNCHER, "serve", "--role", "depot", "--new-fleet", "--config", config.toString());
         command.environment().put("TIDELINE_NAME", "depot-1");
         command.environment().put("TIDELINE_DATA", dir.resolve("data").toString());
         command.environment()

@@ -50,11 +50,11 @@ public final class ReplicaProcess implements AutoCloseable {
         return current != null && current.isAlive();
     }
 
-    /** Starts the process, and returns once it answers. */
+    /** Starts the process, and returns once it answers. At its first start, a depot may found a fleet. */
     public void start() throws IOException, InterruptedException {
         requireDown();
         Files.createDirectories(spec.data());
-        ProcessBuilder builder = new ProcessBuilder(spec.command())
+        ProcessBuilder builder = new ProcessBuilder(spec.command(process == null))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(spec.logFile().toFile()));
         builder.environment().merge("TIDELINE_JAVA_OPTS", String.join(" ", spec.javaOptions()), (a, b) -> a + " " + b);

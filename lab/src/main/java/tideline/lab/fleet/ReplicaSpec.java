@@ -1,5 +1,7 @@
 package tideline.lab.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,6 +30,7 @@ public record ReplicaSpec(
         List<String> flags,
         List<String> javaOptions,
         List<String> launcher) {
+    private static final String NEW_FLEET = "--new-fleet";
 
     /** A replica of this checkout on two free loopback ports. */
     public static ReplicaSpec loopback(String name, Role role, Path data) {
@@ -111,7 +114,7 @@ public record ReplicaSpec(
         return data.resolveSibling(data.getFileName() + ".log");
     }
 
-    List<String> command() {
+    List<String> command(boolean mayFound) throws IOException {
         List<String> command = new ArrayList<>(launcher);
         command.addAll(List.of("serve", "--name", name, "--role", role.toString()));
         command.addAll(List.of("--data", data.toString(), "--http", text(http), "--listen", text(link)));
@@ -119,7 +122,21 @@ public record ReplicaSpec(
         if (!flags.contains("--tls")) {
             command.add("--insecure");
         }
+        if (mayFound && role == Role.DEPOT && !flags.contains(NEW_FLEET) && knowsOfNewFleet()) {
+            command.add(NEW_FLEET);
+        }
         return command;
+    }
+
+    /** Older releases found a fleet unasked, and refuse the flag. */
+    private boolean knowsOfNewFleet() throws IOException {
+        if (launcher.getLast().equals(ownLauncher().toString())) {
+            return true;
+        }
+        Process help = new ProcessBuilder(launcher.getLast(), "serve", "--help")
+                .redirectErrorStream(true)
+                .start();
+        return new String(help.getInputStream().readAllBytes(), UTF_8).contains(NEW_FLEET);
     }
 
     /** An address as flags take it. */

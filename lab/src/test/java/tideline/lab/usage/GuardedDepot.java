@@ -34,7 +34,8 @@ record GuardedDepot(Process process, String url, Path authority) implements Auto
                 tls = %s
                 http-tls = %s
                 """.formatted(certificates, scheme.equals("https")));
-        var serve = new ProcessBuilder(ReplicaSpec.ownLauncher().toString(), "serve", "--config=tideline.conf");
+        var serve = new ProcessBuilder(
+                ReplicaSpec.ownLauncher().toString(), "serve", "--new-fleet", "--config=tideline.conf");
         serve.command().addAll(List.of(flags));
         Process process =
                 serve.directory(folder.toFile()).redirectError(Redirect.INHERIT).start();

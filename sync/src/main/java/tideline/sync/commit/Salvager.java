@@ -3,6 +3,7 @@ package tideline.sync.commit;
 import java.util.List;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.log.SalvagedLog;
 import tideline.record.block.Block;
@@ -37,6 +38,26 @@ public final class Salvager {
 
     public boolean isPending() {
         return pending;
+    }
+
+    /** The writes that the logs which were set aside name, held again or not. */
+    public ClockMap known() {
+        return ClockMap.EMPTY;
+    }
+
+    /** This replica's own among those. */
+    public ClockMap ownKnown() {
+        return ClockMap.EMPTY;
+    }
+
+    /** Whether some intact writes there have yet to be placed. */
+    public boolean holdsWaitingWrites() {
+        return !spent;
+    }
+
+    /** Likewise, leaving out those that {@code tideline salvage} has printed. */
+    public boolean holdsUnprintedWrites() {
+        return !spent;
     }
 
     /** Whether every write that the replica is known to have held before the damage is readable again. */

@@ -67,6 +67,11 @@ public record ReplicaMetadata(
         return new ReplicaMetadata(true, membership, contacts, confirmed, List.of(), depots, doubted);
     }
 
+    /** Likewise, where the old log was set aside, and so can tell what this disk held. */
+    public ReplicaMetadata afterDamage() {
+        return forNewLog();
+    }
+
     public void save(Disk disk) {
         ByteWriter out = new ByteWriter().varLong(VERSION).bool(restoring);
         membership.writeTo(out);

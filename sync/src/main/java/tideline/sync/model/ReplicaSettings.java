@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param reclaimAfterMillis how long tombstones are kept, or {@link #NEVER}
  * @param linkVersion the newest version of the protocol that it offers. The simulator lowers it, to play an old release.
  * @param minPeerVersion a peer that speaks only older versions is sent no writes, though its own are taken
+ * @param newFleet whether an operator has said that this depot, if its folder belongs to no fleet yet, may found one
  */
 public record ReplicaSettings(
         String name,
@@ -25,7 +26,8 @@ public record ReplicaSettings(
         long reclaimAfterMillis,
         SyncTuning tuning,
         int linkVersion,
-        int minPeerVersion) {
+        int minPeerVersion,
+        boolean newFleet) {
     public static final long NEVER = 0;
 
     /** Among the neighbours, stands for whichever trains are found on the local network. */
@@ -44,7 +46,8 @@ public record ReplicaSettings(
                 NEVER,
                 SyncTuning.DEFAULT,
                 ProtocolVersions.NEWEST,
-                ProtocolVersions.OLDEST);
+                ProtocolVersions.OLDEST,
+                false);
     }
 
     public boolean hasNeighbours() {
@@ -63,7 +66,8 @@ public record ReplicaSettings(
                 reclaimAfterMillis,
                 tuning,
                 linkVersion,
-                minPeerVersion);
+                minPeerVersion,
+                newFleet);
     }
 
     public ReplicaSettings withCatchUp(CatchUpMode mode) {
@@ -78,12 +82,24 @@ public record ReplicaSettings(
                 reclaimAfterMillis,
                 tuning,
                 linkVersion,
-                minPeerVersion);
+                minPeerVersion,
+                newFleet);
     }
 
     public ReplicaSettings withReclaimAfter(long millis) {
         return new ReplicaSettings(
-                name, role, address, peers, neighbours, fleet, catchUp, millis, tuning, linkVersion, minPeerVersion);
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                millis,
+                tuning,
+                linkVersion,
+                minPeerVersion,
+                newFleet);
     }
 
     public ReplicaSettings withTuning(SyncTuning other) {
@@ -98,7 +114,8 @@ public record ReplicaSettings(
                 reclaimAfterMillis,
                 other,
                 linkVersion,
-                minPeerVersion);
+                minPeerVersion,
+                newFleet);
     }
 
     public ReplicaSettings withLinkVersion(int version) {
@@ -113,7 +130,8 @@ public record ReplicaSettings(
                 reclaimAfterMillis,
                 tuning,
                 version,
-                minPeerVersion);
+                minPeerVersion,
+                newFleet);
     }
 
     public ReplicaSettings withMinPeerVersion(int version) {
@@ -128,6 +146,23 @@ public record ReplicaSettings(
                 reclaimAfterMillis,
                 tuning,
                 linkVersion,
-                version);
+                version,
+                newFleet);
+    }
+
+    public ReplicaSettings withNewFleet(boolean mayFound) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                minPeerVersion,
+                mayFound);
     }
 }
