@@ -11,6 +11,7 @@ import tideline.log.LogLimits;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.simulator.world.Socket;
 import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
@@ -66,6 +67,8 @@ final class RandomRun {
         buildFleet();
         if (isCrowded) {
             beginWithAStorm();
+        } else if (random.nextInt(6) == 0) {
+            beginWithALongGapOnASlowLink();
         }
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> !fault.needsShippedStore())
@@ -93,6 +96,22 @@ final class RandomRun {
         fleet.runFor(Duration.ofSeconds(2));
         fleet.network().share(List.of(depot), oneOf(2, 5), oneOf(20, 500));
         exits.forEach(Runnable::run);
+    }
+
+    /** Nor do they often leave a gap that is worth compacting: many rewrites of few records, and a slow way back. */
+    private void beginWithALongGapOnASlowLink() {
+        Machine train = fleet.at("train-1");
+        Machine depot = fleet.at(train.settings().peers().getFirst());
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        List.copyOf(train.sockets()).forEach(Socket::reset);
+        for (int batch = 0; batch < 20; batch++) {
+            fleet.runFor(Duration.ofMillis(100));
+            fleet.clients().write(depot, 25);
+        }
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        exit.run();
+        fleet.runFor(Duration.ofSeconds(oneOf(2, 10)));
     }
 
     private void buildFleet() {
