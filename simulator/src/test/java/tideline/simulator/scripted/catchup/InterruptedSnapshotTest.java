@@ -18,6 +18,7 @@ import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
+import tideline.sync.host.Lane;
 import tideline.sync.model.TransferPlan;
 import tideline.sync.wire.Message;
 
@@ -112,6 +113,8 @@ class InterruptedSnapshotTest extends Script {
                 train,
                 1,
                 message -> message instanceof Message.PlanChosen(var _, var plan) && plan == TransferPlan.TAIL);
+        // The tail may be so short that its second confirmation is its last, and the install must not overtake that.
+        train.slowDown(Lane.APPLY, 5_000, 6_000);
         runUntilReceived(depot, 2, message -> message instanceof Message.Ack(var _, long messages) && messages > 0);
 
         assertTrue(train.shown().isEmpty());

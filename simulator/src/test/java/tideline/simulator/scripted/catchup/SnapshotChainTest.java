@@ -4,6 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -39,8 +41,16 @@ class SnapshotChainTest extends Script {
         fleet.runFor(BEYOND_RETENTION);
         Runnable arrive = loseLogOfUnsent(damaged, 50);
         depot.slowDown(Lane.BULK, 200);
+        // A depot that is slower than its links serves one train at a time, and all four must be in mid-transfer.
+        trains.forEach(train -> fleet.network().setRoute(depot, train, NetworkRoute.slow(1)));
+        List<Machine> chunksTo = new ArrayList<>();
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (message instanceof Message.Chunk) {
+                chunksTo.add(to);
+            }
+        });
         exits.forEach(Runnable::run);
-        trains.forEach(train -> runUntilReceived(train, 2, Message.Chunk.class::isInstance));
+        fleet.runUntil(() -> trains.stream().allMatch(train -> Collections.frequency(chunksTo, train) >= 2));
         arrive.run();
         runUntilCaughtUp(depot);
         assertTrue(trains.stream().allMatch(train -> installs(train) == 0), "the first scan is under way");

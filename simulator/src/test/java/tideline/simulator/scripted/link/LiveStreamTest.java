@@ -24,6 +24,8 @@ class LiveStreamTest extends Script {
         fleet.tune(new SyncTuning(1_000, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
         Machine depot = fleet.addDepot("depot-1");
         Machine[] trains = addTrains(2);
+        // An upload that its train's heartbeat overtakes may depend on anything, and rightly stays among the others.
+        fleet.machines().forEach(Machine::workWithoutDelay);
         keepWriting(trains);
         fleet.runFor(ofSeconds(3));
         List<Block> sent = new ArrayList<>();

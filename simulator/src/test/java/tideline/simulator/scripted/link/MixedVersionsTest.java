@@ -38,7 +38,7 @@ class MixedVersionsTest extends Script {
         keepWriting(depot);
         fleet.runFor(ofSeconds(100));
 
-        depot.slowDown(Lane.BULK, 200_000);
+        depot.slowDown(Lane.BULK, 150_000, 200_000);
         fleet.network()
                 .eavesdrop((_, to, message) -> assertFalse(to == old
                         && message instanceof Message.Offer offer

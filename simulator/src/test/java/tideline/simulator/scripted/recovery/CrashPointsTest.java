@@ -68,8 +68,9 @@ class CrashPointsTest extends Script {
 
     private void reachBacklog() {
         leaveTunnelAfterWrites(12);
-        train.slowDown(Lane.APPLY, 50);
-        runUntilMidDelta(train);
+        train.slowDown(Lane.APPLY, 25, 50);
+        // From the first message on, since a log that has just been repacked sends it all in one.
+        runUntilReceived(train, 1, message -> message instanceof Message.Writes writes && writes.backlog());
         fleet.clients().write(train, 2);
     }
 
