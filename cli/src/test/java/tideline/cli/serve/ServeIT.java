@@ -78,7 +78,9 @@ class ServeIT {
         replica.toHandle().destroy();
         String log = new String(replica.getErrorStream().readAllBytes(), UTF_8);
         assertEquals(0, replica.waitFor(), log);
-        assumeTrue(System.getProperty("os.arch").equals("amd64"), "Netty's transport is shipped only for amd64");
+        assumeTrue(
+                System.getProperty("os.arch").equals("amd64") || System.getenv("CI") != null,
+                "Netty's transport is shipped only for amd64");
         assertFalse(log.contains("native library"), log);
     }
 

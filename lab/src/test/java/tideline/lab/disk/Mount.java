@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import tideline.lab.Prerequisite;
 
 /** A small real file system. A test that needs one is skipped, and says why, on a machine that will not mount it. */
 record Mount(Path path) implements AutoCloseable {
@@ -68,8 +68,7 @@ record Mount(Path path) implements AutoCloseable {
                 throw new IOException(output);
             }
         } catch (IOException refusal) {
-            System.err.println("SKIPPED, since " + command[0] + " failed here: " + refusal.getMessage());
-            abort(command[0] + " failed here");
+            Prerequisite.require(false, command[0] + " failed here: " + refusal.getMessage());
         }
     }
 }

@@ -3,7 +3,6 @@ package tideline.lab.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.lab.Prerequisite;
 import tideline.server.certs.CertificateAuthority;
 
 /** Two trains with {@code --neighbour auto}, each in a network namespace of its own. Skipped where those are refused. */
@@ -32,7 +32,7 @@ class NeighbourDiscoveryIT {
 
     @Test
     void trainsThatAreCoupledAfterTheyStartFindEachOtherAndShareAWrite() throws Exception {
-        assumeTrue(canMakeNamespaces(), "this machine allows no network namespaces");
+        Prerequisite.require(canMakeNamespaces(), "this machine allows no network namespaces");
         CertificateAuthority authority = CertificateAuthority.create(dir.resolve("certs"), "railway");
         Process front = start("train-1", authority);
         Process rear = start("train-2", authority);

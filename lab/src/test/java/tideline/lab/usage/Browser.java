@@ -1,7 +1,5 @@
 package tideline.lab.usage;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +15,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.support.ui.WebDriverWait;
+import tideline.lab.Prerequisite;
 
 /** Headless Chromium, driven as a person would: each step waits until what it needs is on the screen. */
 final class Browser implements AutoCloseable {
@@ -141,8 +140,7 @@ final class Browser implements AutoCloseable {
                 .map(folder -> Path.of(folder, command))
                 .filter(Files::isExecutable)
                 .findFirst();
-        assumeTrue(found.isPresent() || System.getenv("CI") != null, command + " is not installed");
-        return found.orElseThrow(() -> new AssertionError(command + " is not installed"))
-                .toFile();
+        Prerequisite.require(found.isPresent(), command + " is not installed");
+        return found.orElseThrow().toFile();
     }
 }

@@ -23,7 +23,7 @@ import tideline.server.TestServer;
 class CongestionControlTest {
     @BeforeEach
     void needsNativeSockets() {
-        assumeTrue(Epoll.isAvailable());
+        assumeTrue(Epoll.isAvailable() || System.getenv("CI") != null);
     }
 
     @Test

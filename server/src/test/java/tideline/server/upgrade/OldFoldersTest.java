@@ -2,13 +2,13 @@ package tideline.server.upgrade;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -65,8 +65,8 @@ class OldFoldersTest {
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "user.name", matches = "root")
     void whatRootRestoresBelongsToTheOwnerOfTheFolder() throws Exception {
+        assumeTrue(System.getProperty("user.name").equals("root") || System.getenv("CI") != null);
         Path data = Files.createDirectory(release.root().resolve("restored"));
         var service = data.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
         Files.setOwner(data, service);
