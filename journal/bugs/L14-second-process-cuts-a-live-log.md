@@ -1,6 +1,6 @@
 # L14. A second process cuts a live log
 
-Status: open
+Status: mended
 
 Scripts: `second-process-cuts-a-live-log`
 
@@ -10,15 +10,15 @@ A second process cuts a live log, if somebody has deleted `lock`. `second-proces
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+The only lock was on a file, and a second process makes a new file of that name. It then recovered the live log before RocksDB's own lock stopped it.
 
 ## Mend
 
-Not tried yet.
+`DataFolder` first takes `flock` on the folder itself (`FolderLock`), which cannot be deleted without the data. The file `lock` stays, for older releases and for file systems that cannot lock a folder, such as NFS. On those, and against a second process of an older release, deleting it is still unsafe.
 
 ## Test
 
-None yet but its scripts.
+`StartupTest.aSecondProcessIsKeptOutThoughTheLockFileWasDeleted` failed without the mend. `second-process-cuts-a-live-log` passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Three native calls, and one descriptor.

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import tideline.base.disk.FileTrees;
 import tideline.server.disk.DiskReserve;
+import tideline.server.disk.FolderLock;
 import tideline.server.disk.Quarantine;
 
 /**
@@ -26,7 +27,7 @@ import tideline.server.disk.Quarantine;
  *
  * <pre>
  * replica.properties   the folder's format version, and the name of the replica that owns it
- * lock                 empty; the operating system frees the lock when its holder dies
+ * lock                 empty; locked as well as the folder, for older releases, and for file systems that lock only files
  * runs                 where in the log each recent start began, for the change feed
  * revoked.pem          every revocation that it has learnt, if there are any
  * reserve              room for the next start, should the disk fill
@@ -49,6 +50,7 @@ public final class DataFolder implements Closeable {
 
     private final Path path;
     private final FileChannel lock;
+    private final FolderLock folderLock = new FolderLock();
 
     private DataFolder(Path path) throws IOException, StartupException {
         this.path = path;
@@ -135,12 +137,13 @@ public final class DataFolder implements Closeable {
 
     @Override
     public void close() throws IOException {
+        folderLock.close();
         lock.close();
         HELD_BY_THIS_PROCESS.remove(path);
     }
 
     private void claim(String name) throws IOException, StartupException {
-        if (lock.tryLock() == null) {
+        if (!folderLock.tryLock(path) || lock.tryLock() == null) {
             throw inUse();
         }
         if (!Files.exists(path.resolve(IDENTITY)) && !Files.exists(log()) && !Files.exists(store())) {

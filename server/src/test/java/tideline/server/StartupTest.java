@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.Config.Security.LOOPBACK_ONLY;
 import static tideline.server.TestServer.ANY_PORT;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,31 @@ class StartupTest {
         assertRefused(config("other", ANY_PORT, LOOPBACK_ONLY), "belongs to the replica named data");
         Files.writeString(dir.resolve("data/replica.properties"), "format=99\nname=data\n");
         assertRefused(config("data", ANY_PORT, LOOPBACK_ONLY), "unknown format version 99");
+    }
+
+    @Test
+    void aSecondProcessIsKeptOutThoughTheLockFileWasDeleted() throws Exception {
+        try (var _ = TestServer.depot(dir, "data")) {
+            Files.delete(dir.resolve("data/lock"));
+            Process second = new ProcessBuilder(
+                            ProcessHandle.current().info().command().orElseThrow(),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            SecondProcess.class.getName(),
+                            dir.resolve("data").toString())
+                    .redirectErrorStream(true)
+                    .start();
+            String output = new String(second.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            assertTrue(output.contains("in use by another process"), output);
+        }
+    }
+
+    static final class SecondProcess {
+        private SecondProcess() {}
+
+        static void main(String[] args) throws Exception {
+            DataFolder.open(Path.of(args[0]), "data").close();
+        }
     }
 
     @Test
