@@ -27,7 +27,8 @@ unknown head could hide a write that it would otherwise send, and a train that h
 about its own writer.
 
 **Where it is kept.** At first the lineage was on the heap, packed, at about 70 bytes a restart, so that verdicts needed no IO. A year of daily restarts is 876,000 clocks, and it never shrinks.
-A cache in front of a table on disk would have put a miss path into every walk. Instead the same packed pages and their hash index are mapped from scratch files (`MappedPages`), and the kernel evicts the cold ones.
+A cache in front of a table on disk would have put a miss path into every walk. Instead the same packed pages and their hash index lie off the heap (`LineagePages`).
+They were once mapped from scratch files, so that the kernel could evict the cold ones. But nothing checked what it read back, and on a full btrfs touching a page killed the process.
 One megabyte and a bit for each clock stay on the heap. A replica that is sent years of clocks saves them 5,000 at a time, as they share a lane with clients' writes.
 
 **A year away.** We thought that this was enough, until we ran it on real processes (`bench snapshot --restarts 365`). The train never finished its install. Joining a year-old map with a new one walked all 876,000 clocks,

@@ -13,7 +13,6 @@ import tideline.log.ByteRepair;
 import tideline.log.Log;
 import tideline.log.LogDamagedException;
 import tideline.log.LogLimits;
-import tideline.server.disk.MappedPages;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
 import tideline.store.api.StoreDamagedException;
@@ -68,7 +67,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, List<Cl
         if (Quarantine.isCondemned(folder.store())) {
             throw new StoreDamagedException("a read found the store damaged");
         }
-        var lineage = new Lineage(new MappedPages(folder.log()));
+        var lineage = new Lineage(new LineagePages());
         var disk = new FileDisk(folder.log());
         Quarantine quarantine = folder.quarantine();
         quarantine.bequeath(disk);

@@ -3,30 +3,28 @@ package tideline.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
-import tideline.server.disk.MappedPages;
 
 class LineageMemoryTest {
     private static final int WRITERS = 2_400;
     private static final int DAYS = 365;
 
     @Test
-    void aYearsLineageLiesInMappedFiles(@TempDir Path folder) {
-        MappedPages mapped = new MappedPages(folder);
+    void aYearsLineageLiesOffTheHeapAndInNoFile() {
+        var memory = new LineagePages();
         List<LongBuffer> pages = new ArrayList<>();
         Lineage lineage = new Lineage(longs -> {
-            pages.add(mapped.apply(longs));
+            pages.add(memory.apply(longs));
             return pages.getLast();
         });
         Random random = new Random();
@@ -44,6 +42,7 @@ class LineageMemoryTest {
                 .mapToLong(page -> 8L * page.capacity())
                 .sum();
         assertEquals(1 << 20, heapBytes);
+        assertTrue(pages.stream().noneMatch(page -> MemorySegment.ofBuffer(page).isMapped()));
         ClockMap map = ClockMap.of(List.of(heads));
         List<Clock> all = new CausalContext(lineage, ClockMap.EMPTY).clocksMissing(map);
         assertEquals(DAYS * WRITERS, all.size());

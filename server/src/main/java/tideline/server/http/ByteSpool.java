@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.Checksums;
 
 /** A queue of bytes between a client and the replica: in memory while there is some to spare, and then in a file. */
 final class ByteSpool implements AutoCloseable {
@@ -22,6 +24,11 @@ final class ByteSpool implements AutoCloseable {
 
     /** All of these come before anything in the file. */
     private final Queue<byte[]> pieces = new ArrayDeque<>(2);
+
+    /** Of each whole {@link #PIECE_BYTES} of the file that is still to be read, and then of the rest. */
+    private final Queue<Long> checksums = new ArrayDeque<>(0);
+
+    private final CRC32C lastChecksum = new CRC32C();
 
     private long memoryBytes;
     private @Nullable FileChannel file;
@@ -81,8 +88,21 @@ final class ByteSpool implements AutoCloseable {
             // Whatever is wrong with the disk, every caller has a slower way that does without it.
             return false;
         }
-        fileWrittenTo += piece.length;
+        noteWritten(piece);
         return true;
+    }
+
+    private void noteWritten(byte[] piece) {
+        for (int from = 0; from < piece.length; ) {
+            int length = (int) Math.min(piece.length - from, PIECE_BYTES - fileWrittenTo % PIECE_BYTES);
+            lastChecksum.update(piece, from, length);
+            from += length;
+            fileWrittenTo += length;
+            if (fileWrittenTo % PIECE_BYTES == 0) {
+                checksums.add(lastChecksum.getValue());
+                lastChecksum.reset();
+            }
+        }
     }
 
     private byte[] readFrom(FileChannel open) throws IOException {
@@ -92,6 +112,11 @@ final class ByteSpool implements AutoCloseable {
                 throw new EOFException("a spool's file is shorter than what was written to it");
             }
         }
+        long expected = checksums.isEmpty() ? lastChecksum.getValue() : checksums.element();
+        if (Checksums.of(piece.array(), 0, piece.capacity()) != (int) expected) {
+            throw new IOException("a spool's file is damaged");
+        }
+        checksums.poll();
         fileReadTo += piece.capacity();
         if (fileReadTo == fileWrittenTo) {
             closeFile();
@@ -113,6 +138,8 @@ final class ByteSpool implements AutoCloseable {
         diskTakenBytes = 0;
         fileReadTo = 0;
         fileWrittenTo = 0;
+        checksums.clear();
+        lastChecksum.reset();
         if (file != null) {
             space.closeFile(file);
             file = null;

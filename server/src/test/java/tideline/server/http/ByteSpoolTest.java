@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.budget.DiskBudget;
 import tideline.base.budget.DiskShare;
+import tideline.testkit.OpenFiles;
 
 class ByteSpoolTest {
     private static final int MEMORY_BYTES = 100_000;
@@ -69,6 +70,21 @@ class ByteSpoolTest {
             assertTrue(space.giveWay());
             assertFalse(space.giveWay());
             assertThrows(IOException.class, spool::poll);
+        }
+    }
+
+    @Test
+    void aFlippedBitInItsFileFailsAndIsNeverGivenOut(@TempDir Path folder) throws IOException {
+        for (int offset : new int[] {100, 45_000}) {
+            try (var spool = new ByteSpool(Spaces.of(folder, 0, DISK_BYTES))) {
+                assertTrue(spool.offer(new byte[25_000]) && spool.offer(new byte[25_000]));
+                OpenFiles.flipBit(folder, offset);
+                assertThrows(IOException.class, () -> {
+                    while (spool.poll() instanceof byte[] piece) {
+                        assertArrayEquals(new byte[piece.length], piece);
+                    }
+                });
+            }
         }
     }
 }

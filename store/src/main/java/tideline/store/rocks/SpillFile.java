@@ -5,17 +5,24 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
+import tideline.base.bytes.Checksums;
+import tideline.base.bytes.MalformedException;
 import tideline.record.entry.EntrySource;
 
-/** Scratch space for bytes that may be too many for the heap. It is gone once closed. For one thread at a time. */
+/**
+ * Scratch space for bytes that may be too many for the heap. It is gone once closed. For one thread at a time.
+ *
+ * <p>Bytes may lie here for hours, so each piece has a checksum, which stays on the heap. A piece that fails it spoils
+ * only the transfer that it belongs to, and so is a {@link MalformedException}, and not damage to the store.
+ */
 public final class SpillFile implements AutoCloseable {
     /** The JDK keeps a native buffer for each thread, as large as its largest transfer. */
-    private static final int MOST_TRANSFER_BYTES = 128 << 10;
+    private static final int PIECE_BYTES = 128 << 10;
 
     private final FileChannel channel;
     private long end;
@@ -30,10 +37,15 @@ public final class SpillFile implements AutoCloseable {
 
     /** Returns the way to read them again, until the file is closed. */
     public EntrySource append(byte[] bytes, int offset, int length) {
-        Region region = new Region(end, length);
+        int[] checksums = new int[Math.ceilDiv(length, PIECE_BYTES)];
+        Arrays.setAll(checksums, piece -> {
+            int from = piece * PIECE_BYTES;
+            return Checksums.of(bytes, offset + from, offset + from + Math.min(length - from, PIECE_BYTES));
+        });
+        Region region = new Region(end, length, checksums);
         try {
             for (int done = 0; done < length; ) {
-                int size = Math.min(length - done, MOST_TRANSFER_BYTES);
+                int size = Math.min(length - done, PIECE_BYTES);
                 done += channel.write(ByteBuffer.wrap(bytes, offset + done, size), end + done);
             }
         } catch (IOException e) {
@@ -55,8 +67,10 @@ public final class SpillFile implements AutoCloseable {
     private final class Region implements EntrySource {
         private final long start;
         private final int size;
+        private final int[] checksums;
 
-        Region(long start, int size) {
+        Region(long start, int size, int[] checksums) {
+            this.checksums = checksums;
             this.start = start;
             this.size = size;
         }
@@ -68,15 +82,17 @@ public final class SpillFile implements AutoCloseable {
 
         @Override
         public ByteBuffer from(long position) {
-            ByteBuffer stretch = ByteBuffer.allocate((int) Math.min(size - position, MOST_TRANSFER_BYTES));
+            int piece = (int) (position / PIECE_BYTES);
+            int from = piece * PIECE_BYTES;
+            ByteBuffer bytes = ByteBuffer.allocate(Math.min(size - from, PIECE_BYTES));
             try {
-                if (channel.read(stretch, start + position) <= 0) {
-                    throw new EOFException("a scratch file is too short");
-                }
+                while (bytes.hasRemaining() && channel.read(bytes, start + from + bytes.position()) > 0) {}
             } catch (IOException e) {
                 throw RocksFailures.of(e);
             }
-            return stretch.flip();
+            MalformedException.unless(
+                    Checksums.of(bytes.array(), 0, bytes.capacity()) == checksums[piece], "a scratch file is damaged");
+            return bytes.position((int) position - from).slice();
         }
     }
 }
