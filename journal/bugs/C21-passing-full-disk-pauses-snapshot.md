@@ -1,24 +1,24 @@
 # C21. A moment of full disk stops a snapshot for up to 30 minutes
 
-Status: open
+Status: mended
 
 Scripts: `passing-full-disk-pauses-snapshot`
 
 ## How it showed
 
-A moment of full disk stops a snapshot for up to 30 minutes. `passing-full-disk-pauses-snapshot`. See `DiskShortfall.note`.
+A train had most of a snapshot when another program filled its disk for a moment, so the transfer gave way to a write. With the disk free again and the link up, the train asked for nothing for up to 30 minutes.
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+`DiskShortfall` took one failure for proof that the snapshot cannot fit. It paused for five times as long as the transfer had been under way, tunnels included, unless five times what had arrived was free.
 
 ## Mend
 
-Not tried yet.
+The pause is 5 s after a first failure, and four times as long after each further one, up to 30 minutes. It ends as soon as the disk has clearly more room than the failed attempt had: a quarter of what had arrived more.
 
 ## Test
 
-None yet but its scripts.
+`SnapshotRoomTest`, in the simulator: both its cases failed without the mend. The script passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A large snapshot that never fits is fetched in vain five or six times in the first half hour, where it could be once.

@@ -25,7 +25,6 @@ public final class StagedTransfer {
     private TransferPosition position;
     private boolean rewinding;
     private @Nullable DiscardReason failure;
-    private long startedMillis;
 
     /** Takes up whatever an earlier process had staged. */
     public StagedTransfer(Environment env) {
@@ -33,7 +32,6 @@ public final class StagedTransfer {
         pipeline = new SpoolPipeline(env, this::fail);
         shortfall = new DiskShortfall(env);
         position = new TransferPosition(env.lineage());
-        startedMillis = env.nowMillis();
         idleTime = new IdleTime(env);
         if (env.storage().disk().list().contains(TransferSpool.FILE)) {
             keepFirst(Long.MAX_VALUE);
@@ -46,7 +44,6 @@ public final class StagedTransfer {
     /** @param onWritten runs once the entry no longer takes memory, unless the transfer is thrown away first */
     public void add(SpoolEntry entry, Runnable onWritten) {
         idleTime.reset();
-        startedMillis = isEmpty() ? env.nowMillis() : startedMillis;
         failure = null;
         position.advance(entry);
         pipeline.add(entry, onWritten);
@@ -182,9 +179,13 @@ public final class StagedTransfer {
 
     /** Another may be begun at once. */
     public void discard() {
+        discard(() -> {});
+    }
+
+    private void discard(Runnable onDeleted) {
         position = new TransferPosition(env.lineage());
         rewinding = false;
-        pipeline.rewind(0, _ -> {});
+        pipeline.rewind(0, _ -> onDeleted.run());
     }
 
     private void keepFirst(long entries) {
@@ -197,11 +198,13 @@ public final class StagedTransfer {
     }
 
     private void fail(DiscardReason cause) {
-        if (cause == DiscardReason.DISK_FULL) {
-            shortfall.note(position.sizeBytes(), env.nowMillis() - startedMillis);
-        }
         env.report(new ReplicaEvent.TransferDiscarded(cause));
         failure = cause;
-        discard();
+        if (cause == DiscardReason.DISK_FULL) {
+            shortfall.note(position.sizeBytes());
+            discard(shortfall::noteDiscarded);
+        } else {
+            discard();
+        }
     }
 }
