@@ -1,24 +1,24 @@
 # S10. A thief splits the depots of a fleet that has no `--fleet`
 
-Status: open
+Status: mended
 
 Scripts: `stolen-train-names-depots-apart`
 
 ## How it showed
 
-A thief splits the depots of a fleet that has no `--fleet`, by telling them different names. `stolen-train-names-depots-apart`. See `Membership.plus`.
+In a fleet with certificates and no `--fleet`, a stolen train told two depots two different names for the fleet. Each saved the one that it was told, and they refused each other from then on.
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+`Membership.plus` adopts a peer's name for the fleet, and names that differ override a certificate.
 
 ## Mend
 
-Not tried yet.
+On a link with a certificate, a replica goes by its own `--fleet` alone. It adopts no name, and forgets one that an earlier release had saved. Links without certificates are as before: there anybody may claim anything.
 
 ## Test
 
-None yet but its scripts.
+`SecurityTest.aMemberCannotGiveADepotANameThatPartsItFromItsFellows`, which failed without the mend, and `namesThatOperatorsGaveKeepOneAuthoritysFleetsApart` for what must not change. The script passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+If two fleets share one authority and differ only by `--fleet`, a member that lacks the flag is now let into both. Before, it kept to the first that it met.

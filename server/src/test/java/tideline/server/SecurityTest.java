@@ -35,6 +35,7 @@ import tideline.server.net.SocketNetwork;
 import tideline.server.net.ThreadedLoop;
 import tideline.sync.host.Connection;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Membership;
@@ -70,6 +71,28 @@ class SecurityTest {
             try (var plain = TestServer.train(dir, "train-3", depot.listenAddress())) {
                 assertKeptOut(plain, depot);
             }
+        }
+    }
+
+    @Test
+    void aMemberCannotGiveADepotANameThatPartsItFromItsFellows() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
+                var thief = startIn("another", "train-1", Role.TRAIN, depot.listenAddress())) {
+            thief.put(CONFIRMED, "{}").expect(200);
+            depot.put(CONFIRMED, "{}").expect(200);
+            thief.put(CONFIRMED, "{}").expect(200);
+
+            try (var fellow = startIn("railway", "depot-2", Role.DEPOT, depot.listenAddress())) {
+                fellow.put(CONFIRMED, "{}").expect(200);
+            }
+        }
+    }
+
+    @Test
+    void namesThatOperatorsGaveKeepOneAuthoritysFleetsApart() throws Exception {
+        try (var depot = startIn("east", "depot-1", Role.DEPOT);
+                var train = startIn("west", "train-1", Role.TRAIN, depot.listenAddress())) {
+            eventually("it is refused", () -> train.get("/v1/status").text().contains("different fleets"));
         }
     }
 
@@ -295,6 +318,19 @@ class SecurityTest {
 
     private TestServer start(String name, Role role, Path tls, String... peers) throws Exception {
         return new TestServer(TestServer.config(dir, name, role, new Security(tls, false, null, false), peers));
+    }
+
+    private TestServer startIn(String fleetName, String name, Role role, String... peers) throws Exception {
+        var settings =
+                new ReplicaSettings(name, role, null, List.of(peers), fleetName).withNewFleet(role == Role.DEPOT);
+        return new TestServer(new Config(
+                settings,
+                dir.resolve(name),
+                TestServer.ANY_PORT,
+                role == Role.DEPOT ? TestServer.ANY_PORT : null,
+                Duration.ofHours(6),
+                1L << 30,
+                new Security(issue(fleet, name), false, null, false)));
     }
 
     private SSLContext trustingTheFleet() throws Exception {

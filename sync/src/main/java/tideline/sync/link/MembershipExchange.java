@@ -37,10 +37,14 @@ final class MembershipExchange {
     }
 
     boolean admits(Membership theirs, boolean hasCertificate) {
+        if (hasCertificate) {
+            // An earlier release may have saved one.
+            fleet.forgetLearntName();
+        }
         if (peer.isNeighbour()) {
             return fleet.admitsNeighbour(theirs, hasCertificate);
         }
-        if (address != null) {
+        if (address != null && !hasCertificate) {
             fleet.recognise(new Contact(address, peer.name()), theirs);
         }
         return fleet.admits(theirs, hasCertificate);
@@ -50,7 +54,7 @@ final class MembershipExchange {
     boolean join(Membership theirs, boolean hasCertificate) {
         boolean admitted = admits(theirs, hasCertificate);
         if (admitted && !peer.isNeighbour()) {
-            fleet.join(theirs, peer.role());
+            fleet.join(hasCertificate ? theirs.named(null) : theirs, peer.role());
             if (address != null) {
                 fleet.remember(new Contact(address, peer.name()));
             }

@@ -73,6 +73,14 @@ public final class FleetMembership {
         }
     }
 
+    /**
+     * For a fleet with certificates, where the authority says who belongs, and only an operator's own flag names a
+     * replica. Were names passed on, one stolen key could tell two depots different ones, and part them for good.
+     */
+    public void forgetLearntName() {
+        membership = membership.named(bySettings.name());
+    }
+
     /** @param certified whether the fleet's own authority vouches for the peer */
     public boolean admits(Membership their, boolean certified) {
         Membership our = membership();

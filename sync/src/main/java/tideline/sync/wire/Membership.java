@@ -50,6 +50,10 @@ public record Membership(Stage stage, @Nullable String name, List<Long> depots) 
                 .atLeast(other.stage);
     }
 
+    public Membership named(@Nullable String other) {
+        return new Membership(stage, other, depots);
+    }
+
     public Membership atLeast(Stage least) {
         return stage.compareTo(least) < 0 ? new Membership(least, name, depots) : this;
     }
