@@ -1,6 +1,6 @@
 package tideline.log;
 
-/** When a segment's first and last writes were logged, by the wall clock. */
+/** When a segment's first and last writes were logged, by the time of {@link Log#resumeMillis}. */
 record ArrivalTimes(long firstMillis, long lastMillis) {
     static ArrivalTimes at(long wallMillis) {
         return new ArrivalTimes(wallMillis, wallMillis);

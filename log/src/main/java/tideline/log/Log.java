@@ -58,6 +58,18 @@ public final class Log implements AutoCloseable {
         return !SegmentName.among(disk.list()).isEmpty();
     }
 
+    /**
+     * The time from which a new process counts on: that of the last arrival, if there is one. The log so ages only while
+     * it is open, and a wall clock that is wrong at some start does not make it look old.
+     */
+    public long resumeMillis(long wallMillis) {
+        SegmentIndex index = catalog.index();
+        long end = index.open().end();
+        return index.first().start() == end
+                ? wallMillis
+                : index.holding(end - 1).arrivalTimes().lastMillis();
+    }
+
     /** Never waits. */
     public LogExtent extent() {
         return catalog.index().extent();

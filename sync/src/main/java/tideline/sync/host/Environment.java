@@ -26,7 +26,7 @@ public record Environment(
         Storage storage,
         LinkCounters counters,
         Runnable onChange,
-        long wallOffsetMillis) {
+        long logOffsetMillis) {
     public Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange) {
         this(
                 settings,
@@ -34,7 +34,8 @@ public record Environment(
                 storage,
                 new LinkCounters(),
                 onChange,
-                host.loop().wallMillis() - host.loop().nowMillis());
+                storage.log().resumeMillis(host.loop().wallMillis())
+                        - host.loop().nowMillis());
     }
 
     public String name() {
@@ -57,9 +58,9 @@ public record Environment(
         return host.loop().nowMillis();
     }
 
-    /** The wall time had it not jumped since the start. The log ages by this, so that no jump can empty it. */
+    /** The time by which the log ages. It runs only while the replica does, so that no wall clock can empty the log. */
     public long steadyWallMillis() {
-        return wallOffsetMillis + nowMillis();
+        return logOffsetMillis + nowMillis();
     }
 
     public Lineage lineage() {
