@@ -1,24 +1,24 @@
 # C23. Ids that only ascend use up the open files
 
-Status: open
+Status: mended
 
 Scripts: `ascending-ids-exhaust-open-files`
 
 ## How it showed
 
-Ids that only ascend use up the open files, after about 45 days, and it cannot start again. `ascending-ids-exhaust-open-files`. The last level is never merged, and `max_open_files` has no bound.
+With ids that only ascend, every flush left one more open file. At a limit of 400 descriptors the replica died within 500 flushes, and could not start again. At the service's limit that is about 45 days.
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A flush that overlaps no older file goes straight to RocksDB's last level, which it never merges. `max_open_files` had no bound.
 
 ## Mend
 
-Not tried yet.
+RocksDB may keep at most a quarter of the process's descriptors open. Once a minute `SmallFiles` looks for 32 or more neighbouring files under 4 MB in the last level, and has them merged, 256 at a time, so a store that already has thousands shrinks too.
 
 ## Test
 
-None yet but its scripts.
+`FileGrowthTest.theFilesOfIdsThatOnlyAscendAreMerged` and `mostOfTheDescriptorsAreLeftForLinksAndClients`, which both failed without the mend. The script passes, also with `--control`. It ends before the first merge is due, so it shows only the bound.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Such a collection's newest 4 MB are rewritten for every 32 flushes. A store with more files than the bound opens some again to read them. Neither was measured.

@@ -1,24 +1,24 @@
 # C27. A small disk fills with replaced values, and never recovers
 
-Status: open
+Status: mended
 
 Scripts: `small-disk-never-recovers`
 
 ## How it showed
 
-A small disk fills with replaced values, and never recovers. `small-disk-never-recovers`. `CompactionTuner` waits for 1 GB, whatever the disk.
+A train with 20 MB of much rewritten records filled a disk of 300 MB with replaced values, and then had no room for the merge that would have freed it.
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+`CompactionTuner` let 1 GB of files pile up before a merge, or 4 GB during a backlog, whatever the disk.
 
 ## Mend
 
-Not tried yet.
+It lets at most an eighth of the free space pile up, and looks again before each flush. So merges come sooner as the disk fills, while there is still room for their output. A disk that an earlier release has already filled in this way still needs room to be made on it once.
 
 ## Test
 
-None yet but its scripts.
+`FileGrowthTest.replacedValuesAreMergedAwayBeforeTheyFillASmallDisk`. Without the mend its store passed half of the disk. The script passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+With under 8 GB free, or 32 GB during a backlog, the store merges more often. That was not measured.

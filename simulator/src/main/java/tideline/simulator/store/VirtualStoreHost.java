@@ -104,6 +104,12 @@ public final class VirtualStoreHost implements StoreHost {
         return db;
     }
 
+    /** It only says when RocksDB should compact, which here is the seed's to say. */
+    @Override
+    public long freeBytes(Path folder) {
+        return VAST_BYTES;
+    }
+
     @Override
     public void beforeNewFile() {
         background.mayPause();

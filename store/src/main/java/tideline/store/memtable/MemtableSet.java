@@ -235,6 +235,11 @@ public final class MemtableSet implements AutoCloseable {
         return database.planCompaction(range);
     }
 
+    /** See {@link RocksDatabase#rangeInSmallFiles}. */
+    public Optional<KeyRange> rangeInSmallFiles() {
+        return database.rangeInSmallFiles();
+    }
+
     /** See {@link RocksDatabase#deleteObsoleteFiles}. */
     public void deleteObsoleteFiles() {
         database.deleteObsoleteFiles();

@@ -1,6 +1,7 @@
 package tideline.store.rocks;
 
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
@@ -8,26 +9,39 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Sets how much may pile up before RocksDB merges it. A round rewrites all the older rows that the new files lie among,
- * however few those files are, so during a backlog the rounds are made rare. For one thread at a time.
+ * however few those files are, so during a backlog the rounds are made rare. But a round needs room for its output
+ * before it frees any, so they come sooner as the disk fills. For one thread at a time.
  */
 final class CompactionTuner {
     /** A round starts when the unmerged files reach either figure. */
     record Threshold(int files, long bytes) {
         static final Threshold STEADY = new Threshold(128, 1L << 30);
         static final Threshold BACKLOG = new Threshold(1_000, 4L << 30);
+
+        /** In powers of two, so that it seldom changes. */
+        Threshold withRoomIn(long freeBytes) {
+            return new Threshold(files, Math.clamp(Long.highestOneBit(freeBytes / SHARE_OF_FREE), LEAST_BYTES, bytes));
+        }
     }
 
+    /** The rest is for the round's output, and for what is flushed while it runs. */
+    private static final int SHARE_OF_FREE = 8;
+
+    private static final long LEAST_BYTES = 1 << 20;
     private static final long POLL_NANOS = 50_000_000;
 
     private final RocksDB db;
+    private final LongSupplier freeBytes;
     private final UnmergedFiles unmerged = new UnmergedFiles();
     private Threshold threshold = Threshold.STEADY;
 
-    CompactionTuner(RocksDB db) {
+    CompactionTuner(RocksDB db, LongSupplier freeBytes) {
         this.db = db;
+        this.freeBytes = freeBytes;
     }
 
-    void use(Threshold wanted) {
+    void use(Threshold usual) {
+        Threshold wanted = usual.withRoomIn(freeBytes.getAsLong());
         if (!wanted.equals(threshold)) {
             try {
                 db.setOptions(MutableColumnFamilyOptions.builder()

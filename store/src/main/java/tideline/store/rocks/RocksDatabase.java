@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.rocksdb.IngestExternalFileOptions;
@@ -29,7 +30,7 @@ public final class RocksDatabase implements AutoCloseable {
         this.host = host;
         this.rocksOptions = rocksOptions;
         this.db = db;
-        this.compactionTuner = new CompactionTuner(db);
+        this.compactionTuner = new CompactionTuner(db, () -> host.freeBytes(stagingFolder));
         this.stagingFolder = stagingFolder;
         this.refCounted = new RefCounted(() -> {
             db.close();
@@ -126,6 +127,11 @@ public final class RocksDatabase implements AutoCloseable {
     /** To rid the files of all that has been replaced or deleted in a range of keys by now. */
     public RangeCompaction planCompaction(KeyRange range) {
         return new RangeCompaction(db, range);
+    }
+
+    /** A range of keys that lies in many small files, if there is one. */
+    public Optional<KeyRange> rangeInSmallFiles() {
+        return SmallFiles.worthMerging(db);
     }
 
     /**

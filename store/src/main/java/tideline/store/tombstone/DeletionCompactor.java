@@ -18,7 +18,7 @@ import tideline.store.work.StoreHost;
 
 /**
  * Gives back the space of what the store has deleted. RocksDB would get round to that only once enough else had been
- * written, which on a quiet replica is never. Thread-safe.
+ * written, which on a quiet replica is never. It also merges the small files that RocksDB leaves alone. Thread-safe.
  */
 public final class DeletionCompactor implements AutoCloseable {
     /** More wait only behind a reader that never ends, or on a full disk, and are left to RocksDB. */
@@ -100,6 +100,9 @@ public final class DeletionCompactor implements AutoCloseable {
     }
 
     private void tend() {
+        if (planned.isEmpty()) {
+            memtables.rangeInSmallFiles().ifPresent(this::plan);
+        }
         runPlanned();
         memtables.deleteObsoleteFiles();
         // A read that overlapped the compaction's end may still pin its inputs, so they get a second look.

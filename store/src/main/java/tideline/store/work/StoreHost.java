@@ -48,6 +48,9 @@ public interface StoreHost {
 
     RocksDB open(Options options, Path folder) throws RocksDBException;
 
+    /** Of the disk that holds a folder. */
+    long freeBytes(Path folder);
+
     /** Comes before each new file, and may fail as writing it could. */
     void beforeNewFile();
 

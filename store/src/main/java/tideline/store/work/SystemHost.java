@@ -1,5 +1,6 @@
 package tideline.store.work;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
@@ -56,7 +57,12 @@ public class SystemHost implements StoreHost {
 
     @Override
     public RocksDB open(Options options, Path folder) throws RocksDBException {
-        return RocksDB.open(options, folder.toString());
+        return RocksDB.open(options.setMaxOpenFiles(mostOpenTables()), folder.toString());
+    }
+
+    @Override
+    public long freeBytes(Path folder) {
+        return folder.toFile().getUsableSpace();
     }
 
     @Override
@@ -67,6 +73,13 @@ public class SystemHost implements StoreHost {
     @Override
     public void report(String task, RuntimeException failure) {
         LOG.warn("{} failed, and will be tried again", task, failure);
+    }
+
+    /** The other descriptors are for links, clients, the log and the indexes. A table beyond these is opened again. */
+    private static int mostOpenTables() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? (int) Math.min(system.getMaxFileDescriptorCount() / 4, Integer.MAX_VALUE)
+                : 1_000;
     }
 
     private static final class ThreadRunner implements Runner {

@@ -1,0 +1,123 @@
+package tideline.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.store.TestReplica.export;
+import static tideline.store.TestReplica.key;
+import static tideline.store.TestReplica.put;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.store.work.StoreHost;
+import tideline.store.work.SystemHost;
+
+/** The store's files stay few and small beside its records, whatever is written and whatever the disk. */
+@Timeout(120)
+class FileGrowthTest {
+    private static final long DISK_BYTES = 64 << 20;
+
+    private final Random random = new Random(1);
+    private TestReplica replica;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        replica = new TestReplica("train", folder, TestReplica.ORDINARY);
+    }
+
+    @AfterEach
+    void close() {
+        replica.close();
+    }
+
+    @Test
+    void theFilesOfIdsThatOnlyAscendAreMerged() throws InterruptedException {
+        reopenOn(new SystemHost() {
+            @Override
+            public Runner start(String name, long firstMillis, LongSupplier work) {
+                return super.start(name, 0, () -> Math.min(50, work.getAsLong()));
+            }
+        });
+        int flushes = 256;
+        for (int flush = 0; flush < flushes; flush++) {
+            replica.write(List.of(put("%04d".formatted(flush), "n", "1")), 0);
+            replica.store.flush();
+        }
+
+        // Each flush's label is a file too, and up to 128 of those wait for RocksDB to merge them.
+        while (tables().size() > 128 + 32) {
+            Thread.sleep(50);
+        }
+        assertEquals(flushes, export(replica.store).size());
+    }
+
+    @Test
+    void mostOfTheDescriptorsAreLeftForLinksAndClients() {
+        int[] mostOpen = {0};
+        reopenOn(new SystemHost() {
+            @Override
+            public RocksDB open(Options options, Path folder) throws RocksDBException {
+                RocksDB db = super.open(options, folder);
+                mostOpen[0] = options.maxOpenFiles();
+                return db;
+            }
+        });
+
+        assertTrue(mostOpen[0] > 0, "there is no bound");
+    }
+
+    @Test
+    void replacedValuesAreMergedAwayBeforeTheyFillASmallDisk() throws InterruptedException {
+        reopenOn(new SystemHost() {
+            @Override
+            public long freeBytes(Path folder) {
+                return DISK_BYTES - tableBytes();
+            }
+        });
+
+        for (int round = 0; round < 100; round++) {
+            replica.write(IntStream.range(0, 20).mapToObj(this::reading).toList(), 0);
+            replica.store.flush();
+            while (tableBytes() > DISK_BYTES / 2) {
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    private Edit reading(int sensor) {
+        byte[] noise = new byte[25_000];
+        random.nextBytes(noise);
+        Field value = Field.of("v", '"' + HexFormat.of().formatHex(noise) + '"');
+        return new Edit(Op.PUT, Merge.LATEST, key("sensor-" + sensor), List.of(value), List.of());
+    }
+
+    private long tableBytes() {
+        return tables().stream().mapToLong(File::length).sum();
+    }
+
+    private List<File> tables() {
+        return Arrays.asList(replica.folder.toFile().listFiles((_, name) -> name.endsWith(".sst")));
+    }
+
+    private void reopenOn(StoreHost host) {
+        replica.store.close();
+        replica.store = new RocksStore(replica.folder, replica.lineage, TestReplica.ORDINARY, host);
+    }
+}
