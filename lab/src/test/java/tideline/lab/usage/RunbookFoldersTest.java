@@ -1,0 +1,25 @@
+package tideline.lab.usage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RunbookFoldersTest {
+    /** A replica leaves the mode of a folder that the operator made as it is. */
+    @Test
+    void everyDataFolderThatTheRunbookMakesIsClosedToOthers() throws IOException {
+        List<String> commands = Files.readAllLines(Path.of("../docs/runbook.md")).stream()
+                .filter(line -> line.contains("install -d") && line.contains("-o tideline"))
+                .toList();
+
+        assertFalse(commands.isEmpty());
+        assertEquals(
+                List.of(),
+                commands.stream().filter(line -> !line.contains("-m 700")).toList());
+    }
+}
