@@ -9,7 +9,7 @@ CLAIMS = {
     "snapshot": "Promise 3: a gap beyond the log gets a resumable snapshot, which keeps local writes",
     "current": "Promise 3: never current while partially caught up, also down a chain",
     "offline": "A link that is silent for 10 s is down, also after a pause",
-    "restoring": "An empty or old disk is restoring until it has caught up, and says 503 for 404",
+    "restoring": "An empty or old disk is restoring until it has caught up, and says 503 for what it may lack",
     "convergence": "Promise 4: identical data within 60 s",
     "availability": "Promises 3 and 5: every read and valid write is served, in every state",
     "full-disk": "Promise 5: a full disk gets 507, reads go on, and writes resume",

@@ -105,8 +105,13 @@ class Replica:
             shutil.copytree(replacement, self.data)
         return self
 
-    def call(self, method, path, body=None, **options):
-        return call(self.http, method, path, body, **options)
+    def call(self, method, path, body=None, strict=False, **options):
+        """What a restoring replica holds is on trial too, so a read that it withholds is asked again, unless `strict`."""
+        answer = call(self.http, method, path, body, **options)
+        is_read = method == "GET" or path.startswith("/v1/query")
+        if is_read and not strict and (answer.status, answer.state) == (503, "restoring") and b"allow_partial" in answer.raw:
+            return call(self.http, method, path + ("&" if "?" in path else "?") + "allow_partial=true", body, **options)
+        return answer
 
     def get(self, path, **options):
         return self.call("GET", path, **options)

@@ -58,7 +58,10 @@ def empty_and_old_disks(trial):
         replica.start()
     early = mark(train, "early")
     stays(trial, "restoring", [one, two, train], ["restoring"], 4, "a new fleet with a depot unheard from")
-    trial.equal("restoring", [train.get(f"/v1/records/marks/{i}").status for i in ("early", "none")], [200, 503], "reads")
+    trial.equal("restoring", [train.get(f"/v1/records/marks/{i}", strict=True).status for i in ("early", "none")], [200, 503], "reads")
+    for path in "records/marks", "conflicts", "collections", "indexes", "export", "backup":
+        trial.equal("restoring", [train.get("/v1/" + path, strict=strict).status for strict in (True, False)], [503, 200], path)
+    trial.equal("restoring", train.call("PUT", "/v1/records/marks/none", {}, headers={"If-None-Match": "*"}).status, 503, "a condition")
     fleet.start(three)
     trial.converges("a new fleet formed")
     trial.check("durability", three.shows(early, 1), "a write made while restoring did not spread")

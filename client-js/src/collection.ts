@@ -1,6 +1,6 @@
 import { isRefusal } from "./errors.js";
 import { follow } from "./events.js";
-import { answerTo, type Http, paged, save, waiting } from "./http.js";
+import { allowing, answerTo, type Http, paged, save, waiting } from "./http.js";
 import type { Page, Path, Query, Selector } from "./query.js";
 import type { components } from "./schema.js";
 import type { OpenStream } from "./streams.js";
@@ -9,6 +9,7 @@ import type {
   BatchLine,
   BatchOptions,
   Body,
+  PartialOptions,
   Patch,
   ReadOptions,
   Saved,
@@ -76,10 +77,10 @@ export class Collection<T extends object = Body> {
   }
 
   /** A query's page as it is now, and again whenever it changes or a lost connection is back. */
-  async *live(query: Query<T>, options: StreamOptions = {}): AsyncGenerator<Page<T>, void> {
+  async *live(query: Query<T>, options: StreamOptions & PartialOptions = {}): AsyncGenerator<Page<T>, void> {
     const q = JSON.stringify({ ...query, collection: this.name });
     const open = (_: unknown, signal: AbortSignal) =>
-      this.#openStream({ path: "/v1/query/live", query: { q } }, signal);
+      this.#openStream({ path: "/v1/query/live", query: { q, ...allowing(options) } }, signal);
     for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options)) yield JSON.parse(data);
   }
 
@@ -119,7 +120,7 @@ export class Collection<T extends object = Body> {
     options: BatchOptions = {},
   ): Promise<Saved> {
     for (;;) {
-      const record = await this.get(id, { signal: options.signal });
+      const record = await this.get(id, { signal: options.signal, allowPartial: options.allowPartial });
       const fields = await change(record?.body);
       try {
         return await this.patch(id, fields, {

@@ -55,8 +55,10 @@ export class Tideline {
   }
 
   /** The fleet's indexes, and how far each is built on this replica. */
-  async indexes(): Promise<Index[]> {
-    return (await answerTo(this.#http.GET("/v1/indexes"))).data.indexes;
+  async indexes(options: ReadOptions = {}): Promise<Index[]> {
+    const { signal } = options;
+    const call = this.#http.GET("/v1/indexes", { params: { query: waiting(options) }, signal });
+    return (await answerTo(call, signal)).data.indexes;
   }
 
   async status(options: ReadOptions = {}): Promise<Status> {

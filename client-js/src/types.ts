@@ -28,7 +28,15 @@ export interface Stored<T> extends Omit<Schemas["Record"], "body" | "conflicts" 
 /** The fields to set. `null` removes one. */
 export type Patch<T> = { [Field in keyof T]?: T[Field] | null };
 
-export interface ReadOptions {
+export interface PartialOptions {
+  /**
+   * A restoring replica may lack any record, so it refuses most reads, and writes that have a condition, with 503. With
+   * this it goes by what it holds.
+   */
+  allowPartial?: boolean;
+}
+
+export interface ReadOptions extends PartialOptions {
   /** Answer only once the replica shows this write, or has caught up. */
   waitFor?: Tag | "current";
   /** How long `waitFor` may take, such as `"500ms"`. The default is 10 s. */
@@ -36,7 +44,7 @@ export interface ReadOptions {
   signal?: AbortSignal;
 }
 
-export interface BatchOptions {
+export interface BatchOptions extends PartialOptions {
   merge?: Merge;
   /** Answer only once a second replica has the write on its disk, or `timeout` has passed. */
   waitFor?: "peer";

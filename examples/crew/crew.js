@@ -1,7 +1,7 @@
 // A line's open defects. Every read and write goes to the replica on this train, so a tunnel changes nothing here.
 
 import { completed, dangerOf, disputesOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
-import { call, send, watch } from "./replica.js";
+import { call, evenIfPartial, send, watch } from "./replica.js";
 
 const COLLECTION = "line-defects";
 const MOST_SHOWN = 50;
@@ -37,6 +37,8 @@ let newest;
 let dangerous = [];
 let disputed = [];
 let problemUntil = 0;
+/** Unknown until the replica has said. */
+let isRestoring;
 
 function watchLine() {
   stopWatching();
@@ -57,8 +59,13 @@ function draw() {
 
   redraw("defects", listed, defectCard);
   redraw("conflicts", disputed, (record) => disputesOf(record).map((writes) => conflictCard(record, writes)));
-  const more = `These are the newest ${MOST_SHOWN}, and all that are urgent or worse.`;
-  byId("note").textContent = newest?.bookmark ? more : newest && !listed.length ? "Nothing is open on this line." : "";
+  byId("incomplete").hidden = !isRestoring;
+  byId("note").textContent = newest && isRestoring === false ? noteBelow(listed) : "";
+}
+
+function noteBelow(listed) {
+  if (newest.bookmark) return `These are the newest ${MOST_SHOWN}, and all that are urgent or worse.`;
+  return listed.length ? "" : "Nothing is open on this line.";
 }
 
 const drawn = new Map();
@@ -120,7 +127,7 @@ function inWords(record, fields) {
  */
 function set(seen, fields) {
   return attempt(async () => {
-    const answer = await send("GET", `records/${COLLECTION}/${encodeURIComponent(seen.id)}`);
+    const answer = await send("GET", evenIfPartial(`records/${COLLECTION}/${encodeURIComponent(seen.id)}`));
     const content = ({ body, conflicts }) => JSON.stringify([body, conflicts]);
     if (content(await answer.json()) !== content(seen))
       throw new Error("This defect has just changed. Look at it again.");
@@ -137,7 +144,7 @@ function set(seen, fields) {
   });
 }
 
-const save = (write) => call("POST", "batch", [{ collection: COLLECTION, ...write }]);
+const save = (write) => call("POST", evenIfPartial("batch"), [{ collection: COLLECTION, ...write }]);
 
 /** Returns whether it is known to have been saved. */
 async function attempt(saving) {
@@ -184,11 +191,14 @@ async function allPages(fetchPage) {
 async function refresh() {
   try {
     const status = await call("GET", "status");
+    // The list that is shown was made while it was restoring, and a new one may not be due yet.
+    if (isRestoring && status.state !== "restoring") watchLine();
+    isRestoring = status.state === "restoring";
     const conflicted = await allPages((after) =>
-      call("GET", `conflicts?${new URLSearchParams({ collection: COLLECTION, ...(after && { after }) })}`),
+      call("GET", evenIfPartial("conflicts", { collection: COLLECTION, ...(after && { after }) })),
     );
     const query = openDefects({ severity: { $gte: DANGEROUS } });
-    dangerous = await allPages((bookmark) => call("POST", "query", { ...query, bookmark }));
+    dangerous = await allPages((bookmark) => call("POST", evenIfPartial("query"), { ...query, bookmark }));
     disputed = conflicted.filter((record) => disputesOf(record).length).sort((a, b) => severityOf(b) - severityOf(a));
     draw();
     showSync(status.state, status.unsent_writes);

@@ -8,6 +8,12 @@ const { url, token } = await (await fetch("replica.json")).json();
 
 export const call = async (method, path, body) => (await send(method, path, body)).json();
 
+/**
+ * A train with a new disk may lack any defect until it has met a depot, and says 503 unless it is asked like this. The
+ * crew must be able to work meanwhile, and the page says that its list is incomplete.
+ */
+export const evenIfPartial = (path, parameters) => `${path}?${new URLSearchParams({ ...parameters, allow_partial: true })}`;
+
 /** For an answer whose headers matter. */
 export async function send(method, path, body) {
   const answer = await fetch(`${url}/v1/${path}`, {
@@ -34,8 +40,8 @@ export function watch(query, show) {
   const open = () =>
     call("POST", "tickets").then(({ ticket }) => {
       if (stopped) return;
-      const parameters = new URLSearchParams({ q: JSON.stringify(query), ticket });
-      socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/query/live?${parameters}`);
+      const path = evenIfPartial("query/live", { q: JSON.stringify(query), ticket });
+      socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/${path}`);
       socket.binaryType = "arraybuffer";
       socket.onmessage = resultReader(show);
       socket.onclose = retry;

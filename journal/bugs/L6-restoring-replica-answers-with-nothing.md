@@ -1,6 +1,6 @@
 # L6. A restoring replica says that nothing exists
 
-Status: open
+Status: mended
 
 Scripts: `restoring-replica-answers-with-nothing`, `restoring-replica-says-that-nothing-matches`
 
@@ -16,11 +16,13 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`PartialAnswers` refuses with 503 whatever rule 1 lists, by the state that was taken before the view. Live queries look at the state before each run, and end.
+The store keeps a put as it keeps a patch, so `PutsWhileRestoring` remembers which records were put here; such a record is shown if all its values are from this process's writes since.
+`allow_partial` is in the API, both clients, the command line and the runbook's "Undoing a mistake". The crews' page always gives it, and says that its list is incomplete.
 
 ## Test
 
-None yet but its scripts.
+`RestoringTest`, `OperatorIT.aFileIsOverwrittenOnlyOnRequest`, `CrewPageIT.aCrewWithANewDisk…`, a test in `client-js`, and the audit's scenario of a new fleet. Both scripts pass.
 
 ## Attack
 
@@ -28,4 +30,5 @@ None yet.
 
 ## Cost
 
-None yet.
+Availability: a restoring replica refuses most reads and all conditions, unless they allow a partial answer. It remembers the last 10,000 records that were put, and only until it is restarted; any other gets 503.
+The crews' page needs a replica of this release, since older ones refuse the parameter.

@@ -40,12 +40,21 @@ public final class Tideline implements AutoCloseable {
      * writes, so this is for carrying on at another one. Views share their client's connections, and its closing.
      */
     public Tideline after(Tag write, Duration timeout) {
-        return new Tideline(http, new Wait(write.text(), timeout));
+        return new Tideline(http, reads.condition().until(write.text(), timeout));
     }
 
     /** A view whose reads wait until this replica has caught up with its peers. */
     public Tideline whenCurrent(Duration timeout) {
-        return new Tideline(http, new Wait("current", timeout));
+        return new Tideline(http, reads.condition().until("current", timeout));
+    }
+
+    /**
+     * A view that takes a restoring replica's answers, which may lack any record, and has conditions checked against
+     * what it holds. Without this, such a replica refuses both, and takes only plain writes.
+     */
+    public Tideline allowingPartial() {
+        Wait wait = reads.condition();
+        return new Tideline(http, new Wait(wait.condition(), wait.timeout(), true));
     }
 
     /** A collection whose records Jackson maps to {@code type}. {@link Json} takes any record. */
@@ -59,12 +68,12 @@ public final class Tideline implements AutoCloseable {
 
     /** Saves up to 10,000 edits and 16 MiB, in order, all or nothing. */
     public Saved write(List<Edit> batch) {
-        return save(batch, Wait.NONE);
+        return save(batch, reads.condition().until(null, Duration.ZERO));
     }
 
     /** As {@link #write(List)}, then waits for a peer to have the batch. It is saved whether or not one does. */
     public Saved writeThrough(List<Edit> batch, Duration timeout) {
-        return save(batch, new Wait("peer", timeout));
+        return save(batch, reads.condition().until("peer", timeout));
     }
 
     /** The records that have conflicts, in all collections. */
@@ -84,7 +93,7 @@ public final class Tideline implements AutoCloseable {
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
     public InputStream backup() {
-        return http.stream(Target.of("backup"), Wait.NONE, null);
+        return http.stream(Target.of("backup"), reads.condition(), null);
     }
 
     /** The fleet's indexes, and how far this replica has built each. */

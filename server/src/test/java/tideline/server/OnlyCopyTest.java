@@ -52,7 +52,9 @@ class OnlyCopyTest {
             for (TestServer replica : List.of(newTrain, newDepot, depot)) {
                 eventually(
                         "it has all that the depot has",
-                        () -> replica.get("/v1/records/notes/2").status() == 200);
+                        () -> replica.get("/v1/records/notes/2?allow_partial=true")
+                                        .status()
+                                == 200);
             }
             newDepot.get("/v1/status?wait_for=current&timeout=1s").expect(503);
             for (TestServer replica : List.of(newTrain, newDepot, depot)) {
@@ -104,7 +106,9 @@ class OnlyCopyTest {
     }
 
     private static void assertRestoring(TestServer replica) throws Exception {
-        assertEquals("restoring", replica.get(RECORD).expect(503).header("Tideline-State"));
+        assertEquals(
+                "restoring",
+                replica.get(RECORD + "?allow_partial=true").expect(503).header("Tideline-State"));
     }
 
     private void damageStore() throws IOException {

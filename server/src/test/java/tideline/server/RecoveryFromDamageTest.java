@@ -224,7 +224,7 @@ class RecoveryFromDamageTest {
     }
 
     private static String export(TestServer replica) throws Exception {
-        return replica.get("/v1/export").expect(200).text();
+        return replica.get("/v1/export?allow_partial=true").expect(200).text();
     }
 
     private TestServer train(String depot) throws StartupException {

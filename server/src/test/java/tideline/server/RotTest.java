@@ -61,7 +61,7 @@ class RotTest {
             try (var train = train(depot.listenAddress())) {
                 eventually("the depot has refilled it", () -> writesReceived(train) >= 2_000);
                 eventually("the two agree", () -> export(train).equals(export(depot)));
-                train.get("/v1/records/notes/unsent").expect(200);
+                train.get("/v1/records/notes/unsent?allow_partial=true").expect(200);
             }
         }
     }
@@ -133,7 +133,7 @@ class RotTest {
     }
 
     private static String export(TestServer replica) throws Exception {
-        return replica.get("/v1/export").expect(200).text();
+        return replica.get("/v1/export?allow_partial=true").expect(200).text();
     }
 
     private Path file(String name) {

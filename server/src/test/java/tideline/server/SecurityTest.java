@@ -294,7 +294,8 @@ class SecurityTest {
         long before = refusals(depot);
         eventually("it is refused", () -> refusals(depot) >= before + 2);
         assertFalse(depot.get("/v1/export").text().contains(theirs));
-        assertFalse(outsider.get("/v1/export").text().contains(ours));
+        assertFalse(
+                outsider.get("/v1/export?allow_partial=true").expect(200).text().contains(ours));
     }
 
     private static Stream<String> feed(TestServer depot, String token) throws Exception {

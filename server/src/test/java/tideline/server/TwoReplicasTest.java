@@ -125,7 +125,7 @@ class TwoReplicasTest {
                 TestServer.eventually(
                         "it says why it has no link",
                         () -> copy.get("/v1/status").text().contains("--isolated"));
-                assertEquals(saved, copy.get(DEFECT).tag());
+                assertEquals(saved, copy.get(DEFECT + "?allow_partial=true").tag());
                 assertNotEquals("current", copy.get(DEFECT).header("Tideline-State"));
             }
         }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.base.disk.FileDisk;
@@ -21,13 +22,16 @@ public final class BackupCommand extends DataCommand {
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")
     private boolean overwrite;
 
+    @Mixin
+    private final PartialOption partial = new PartialOption();
+
     private record Result(String replica, String state, String file, long bytes) {}
 
     @Override
     ExitCode run(Tideline replica) throws IOException {
         String state = replica.status().path("state").asText();
         try (var output = new OutputFile(file, overwrite)) {
-            String name = download(replica, output.partial());
+            String name = download(partial.applyTo(replica), output.partial());
             output.finish();
             new FileDisk(Objects.requireNonNull(file.toAbsolutePath().getParent())).syncFolder();
             long bytes = Files.size(file);

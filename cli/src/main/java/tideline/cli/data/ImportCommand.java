@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.client.Edit;
@@ -55,6 +56,9 @@ public final class ImportCommand extends DataCommand {
     @Option(names = "--skip", paramLabel = "LINES", description = "Go on after an import that stopped this far in.")
     private long skip;
 
+    @Mixin
+    private final PartialOption partial = new PartialOption();
+
     private final List<Edit> batch = new ArrayList<>();
     private long batchBytes;
     private long linesRead;
@@ -63,7 +67,8 @@ public final class ImportCommand extends DataCommand {
     private long withConflicts;
 
     @Override
-    ExitCode run(Tideline replica) throws IOException {
+    ExitCode run(Tideline connected) throws IOException {
+        Tideline replica = partial.applyTo(connected);
         linesSaved = skip;
         try (var lines = open();
                 var progress =

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tideline.client.Json;
 import tideline.client.Stored;
@@ -22,10 +23,14 @@ abstract class ReadCommand extends DataCommand {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
     private Duration timeout = Duration.ofSeconds(10);
 
+    @Mixin
+    private final PartialOption partial = new PartialOption();
+
     abstract ExitCode read(Tideline replica) throws IOException;
 
     @Override
-    final ExitCode run(Tideline replica) throws IOException {
+    final ExitCode run(Tideline connected) throws IOException {
+        Tideline replica = partial.applyTo(connected);
         return read(
                 switch (waitFor) {
                     case null -> replica;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.client.Edit;
@@ -49,10 +50,14 @@ public abstract sealed class WriteCommand extends DataCommand {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
     private Duration timeout = Duration.ofSeconds(10);
 
+    @Mixin
+    private final PartialOption partial = new PartialOption();
+
     abstract Edit edit() throws IOException;
 
     @Override
-    final ExitCode run(Tideline replica) throws IOException {
+    final ExitCode run(Tideline connected) throws IOException {
+        Tideline replica = partial.applyTo(connected);
         var batch = List.of(withCondition(edit())
                 .merging(merge)
                 .resolving(resolves.stream().map(Tag::new).toList()));

@@ -30,6 +30,9 @@ import tideline.server.certs.CertificateAuthority;
 class OperatorIT {
     private static final String LAUNCHER = System.getProperty("tideline.home") + "/bin/tideline";
 
+    /** The train has never met a depot, so it is restoring, as a copy that is served with --isolated is. */
+    private static final String PARTIAL = "--allow-partial";
+
     private final List<Process> processes = new ArrayList<>();
 
     @TempDir
@@ -51,30 +54,33 @@ class OperatorIT {
 
     @Test
     void aMistakeIsUndoneFromABackup() throws Exception {
-        configure(serve("--new-fleet"));
+        configure(serve());
         run(0, "put", "defects", "D1", "{\"severity\":5}");
-        run(0, "backup", "saved");
+        run(0, "backup", "saved", PARTIAL);
         run(0, "delete", "defects", "D1");
 
         run(0, "restore", "saved", "--data=old");
         assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve("old"))));
         String copy = serve("--data=old", "--http=127.0.0.1:0", "--isolated");
-        run(0, "export", "old.ndjson", "--url=" + copy);
+        run(0, "export", "old.ndjson", "--url=" + copy, PARTIAL);
         run(0, "import", "old.ndjson");
 
-        assertTrue(run(0, "get", "defects", "D1", "--json").contains("{\"severity\":5}"));
+        assertTrue(run(0, "get", "defects", "D1", "--json", PARTIAL).contains("{\"severity\":5}"));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"backup", "export"})
     void aFileIsOverwrittenOnlyOnRequest(String command) throws Exception {
-        configure(serve("--new-fleet"));
+        configure(serve());
         Path file = Files.writeString(dir.resolve("saved"), "yesterday's");
 
         assertTrue(run(2, command, "saved").contains("--overwrite"));
         assertEquals("yesterday's", Files.readString(file));
 
-        run(0, command, "saved", "--overwrite");
+        assertTrue(run(4, command, "saved", "--overwrite").contains("restoring"));
+        assertEquals("yesterday's", Files.readString(file));
+
+        run(0, command, "saved", "--overwrite", PARTIAL);
         assertFalse(new String(Files.readAllBytes(file), UTF_8).contains("yesterday's"));
     }
 

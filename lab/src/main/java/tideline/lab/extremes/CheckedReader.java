@@ -29,8 +29,8 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
 
     void get(LoadWriter writer, int record) throws IOException, InterruptedException {
         var listing = new ListingCheck(writer, replica, record);
-        HttpResponse<InputStream> answer =
-                replica.open("/v1/records/" + writer.load().collection(record) + "/" + Load.id(record));
+        HttpResponse<InputStream> answer = replica.allowingPartial()
+                .open("/v1/records/" + writer.load().collection(record) + "/" + Load.id(record));
         boolean restoring = answer.headers().allValues("Tideline-State").contains("restoring");
         try (JsonParser json = JSON.createParser(pace.apply(answer.body()))) {
             json.nextToken();
@@ -67,7 +67,7 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
         var listing = new ListingCheck(writer, replica, 0);
         String query = "{\"collection\":\"%s\",\"selector\":{\"%s\":{\"$gte\":0}},\"limit\":1000}"
                 .formatted(load.collection(0), ReadWindow.ROUND);
-        InputStream answer = replica.post("/v1/query", query.getBytes(StandardCharsets.UTF_8));
+        InputStream answer = replica.allowingPartial().post("/v1/query", query.getBytes(StandardCharsets.UTF_8));
         try (JsonParser json = JSON.createParser(pace.apply(answer))) {
             addRecords(json, listing);
             enter(json, "bookmark");
@@ -115,7 +115,12 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
 
     void conflicts() throws IOException, InterruptedException {
         WrongResult.unless(
-                replica.get("/v1/conflicts").json().required("records").isEmpty(), "there are conflicts");
+                replica.allowingPartial()
+                        .get("/v1/conflicts")
+                        .json()
+                        .required("records")
+                        .isEmpty(),
+                "there are conflicts");
     }
 
     /** Follows a collection from the start of the log, as far as the replica is known to have it. */
@@ -123,7 +128,8 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
         Load load = writer.load();
         long wanted = writer.shownAt(replica);
         int stride = load.collectionEach() ? load.records() : 1;
-        InputStream events = pace.apply(replica.stream("/v1/changes?from=oldest&collection=" + load.collection(0)));
+        InputStream events = pace.apply(
+                replica.allowingPartial().stream("/v1/changes?from=oldest&collection=" + load.collection(0)));
         try (var lines = new BufferedReader(new InputStreamReader(events, StandardCharsets.ISO_8859_1))) {
             for (long edit = 0; edit < wanted; ) {
                 String line = lines.readLine();
@@ -175,6 +181,6 @@ record CheckedReader(Api replica, List<LoadWriter> writers, UnaryOperator<InputS
     }
 
     private JsonParser open(String path) throws IOException, InterruptedException {
-        return JSON.createParser(pace.apply(replica.stream(path)));
+        return JSON.createParser(pace.apply(replica.allowingPartial().stream(path)));
     }
 }

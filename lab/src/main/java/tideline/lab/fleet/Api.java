@@ -44,9 +44,20 @@ public final class Api {
             .build();
 
     private final String url;
+    private final boolean allowsPartial;
 
     public Api(InetSocketAddress address) {
-        this.url = "http://" + ReplicaSpec.text(address);
+        this("http://" + ReplicaSpec.text(address), false);
+    }
+
+    private Api(String url, boolean allowsPartial) {
+        this.url = url;
+        this.allowsPartial = allowsPartial;
+    }
+
+    /** For a check of what a replica holds, even while it is restoring. Older releases show that without being asked. */
+    public Api allowingPartial() {
+        return new Api(url, true);
     }
 
     public static String pathOf(Key key) {
@@ -90,7 +101,7 @@ public final class Api {
 
     /** Hashes the whole export here, so that equal results do not rest on the replica's own digest. */
     public Fingerprint fingerprint() throws IOException, InterruptedException {
-        try (InputStream export = stream("/v1/export")) {
+        try (InputStream export = allowingPartial().stream("/v1/export")) {
             return Fingerprint.of(export);
         }
     }
@@ -102,8 +113,7 @@ public final class Api {
 
     /** As {@link #stream}, for a call that takes a body. */
     public InputStream post(String path, byte[] json) throws IOException, InterruptedException {
-        return bodyOf(
-                HTTP.send(request(path).POST(BodyPublishers.ofByteArray(json)).build(), BodyHandlers.ofInputStream()));
+        return bodyOf(open(request(path).POST(BodyPublishers.ofByteArray(json)).build()));
     }
 
     private static InputStream bodyOf(HttpResponse<InputStream> response) throws IOException {
@@ -117,7 +127,16 @@ public final class Api {
 
     /** An answer of any status, whose body the caller closes. */
     public HttpResponse<InputStream> open(String path) throws IOException, InterruptedException {
-        return HTTP.send(request(path).build(), BodyHandlers.ofInputStream());
+        return open(request(path).build());
+    }
+
+    private HttpResponse<InputStream> open(HttpRequest request) throws IOException, InterruptedException {
+        HttpResponse<InputStream> response = HTTP.send(request, BodyHandlers.ofInputStream());
+        if (!isWithheld(response)) {
+            return response;
+        }
+        response.body().close();
+        return HTTP.send(evenIfPartial(request), BodyHandlers.ofInputStream());
     }
 
     boolean answers() throws InterruptedException {
@@ -139,8 +158,24 @@ public final class Api {
         return HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT);
     }
 
-    private static Answer send(HttpRequest request) throws IOException, InterruptedException {
+    private boolean isWithheld(HttpResponse<?> response) {
+        return allowsPartial
+                && response.statusCode() == 503
+                && response.headers().allValues("Tideline-State").contains("restoring");
+    }
+
+    private static HttpRequest evenIfPartial(HttpRequest request) {
+        String separator = request.uri().getRawQuery() == null ? "?" : "&";
+        return HttpRequest.newBuilder(request, (_, _) -> true)
+                .uri(URI.create(request.uri() + separator + "allow_partial=true"))
+                .build();
+    }
+
+    private Answer send(HttpRequest request) throws IOException, InterruptedException {
         HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString(UTF_8));
+        if (isWithheld(response)) {
+            response = HTTP.send(evenIfPartial(request), BodyHandlers.ofString(UTF_8));
+        }
         String state = response.headers().firstValue("Tideline-State").orElse("");
         return new Answer(response.statusCode(), state, response.body());
     }

@@ -149,7 +149,9 @@ class DiskFaultsIT {
                     .json()
                     .get("tag")
                     .asText();
-            train.api().get("/v1/records/c/last?timeout=60s&wait_for=" + last).json();
+            train.api()
+                    .get("/v1/records/c/last?allow_partial=true&timeout=60s&wait_for=" + last)
+                    .json();
             notes.assertAllOn(train.api());
         }
     }

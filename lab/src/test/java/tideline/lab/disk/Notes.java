@@ -46,7 +46,11 @@ final class Notes {
         for (var note : saved.entrySet()) {
             assertEquals(
                     note.getValue(),
-                    replica.get(note.getKey()).json().at("/body/text").asText());
+                    replica.allowingPartial()
+                            .get(note.getKey())
+                            .json()
+                            .at("/body/text")
+                            .asText());
         }
         for (String path : refused) {
             assertEquals(404, replica.get(path).status());

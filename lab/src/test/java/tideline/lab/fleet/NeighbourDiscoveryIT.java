@@ -42,7 +42,7 @@ class NeighbourDiscoveryIT {
         run(front, "ip address add 192.0.2.1/24 dev coupler && ip link set coupler up");
         run(rear, "ip address add 192.0.2.2/24 dev coupler && ip link set coupler up");
 
-        assertTrue(run(rear, TIDELINE + " get defects crack --timeout 60s --wait-for " + tag)
+        assertTrue(run(rear, TIDELINE + " get defects crack --allow-partial --timeout 60s --wait-for " + tag)
                 .contains("12"));
         assertTrue(run(rear, TIDELINE + " status").matches("(?s).*writes from +train-1.*"));
     }

@@ -136,6 +136,31 @@ class CrewPageIT {
         browser.awaitNone("#problem");
     }
 
+    @Test
+    void aCrewWithANewDiskLogsDefectsInATunnelAndIsToldThatItsListIsIncomplete() throws Exception {
+        enterTunnel();
+        train.process().kill();
+        train.process().wipe();
+        train.process().start();
+        browser.open(site.origin() + "/train-1/");
+        browser.awaitText("#incomplete", "This list is incomplete");
+
+        log("Landslip");
+        browser.awaitText("#defects", "Landslip");
+        browser.click(".defect button");
+        browser.awaitNone(".defect");
+        assertEquals("", browser.run("return document.getElementById('note').textContent"));
+
+        train.link().heal();
+        browser.awaitText("#defects", "Crack");
+        browser.awaitNone("#incomplete");
+    }
+
+    private static void log(String note) {
+        browser.run("log.note.value = arguments[0]; log.km.value = 41.5", note);
+        browser.click("#log button");
+    }
+
     private static void enterTunnel() {
         train.link().cut();
         train.link().reset();

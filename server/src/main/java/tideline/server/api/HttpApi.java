@@ -35,6 +35,7 @@ import tideline.server.api.json.StateHeader;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
 import tideline.server.api.records.PreconditionCost;
+import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
 import tideline.server.http.Handler;
@@ -46,11 +47,12 @@ import tideline.server.http.Response;
 import tideline.server.http.SpoolSpace;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
+import tideline.sync.model.ReplicaState;
 
 /** The HTTP API: its routes, who may call each, and what every answer carries. */
 public final class HttpApi implements Handler {
     private static final int REPORTS_AT_ONCE = 4;
-    private static final String WAIT = "wait_for&timeout";
+    private static final String WAIT = "wait_for&timeout&allow_partial";
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
     private final BlockingReplica replica;
@@ -73,9 +75,10 @@ public final class HttpApi implements Handler {
         this.metrics = metrics;
         Store store = replica.storage().store();
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
-        this.reads = new RecordReads(replica, scheduler);
+        var ownPuts = new PutsWhileRestoring();
+        this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
-        var writes = new RecordWrites(replica, new PreconditionCost(store, scheduler), metrics);
+        var writes = new RecordWrites(replica, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, feedEpochs, spools);
         var backups = new BackupCall(replica);
@@ -91,8 +94,8 @@ public final class HttpApi implements Handler {
                 Route.of("GET /v1/export?" + WAIT, READ, reads::export),
                 Route.of("GET /v1/conflicts?collection&after&limit&" + WAIT, READ, queries::conflicts),
                 Route.of("POST /v1/query?" + WAIT, READ, queries::query),
-                Route.of("GET /v1/query/live?q&ticket&" + WAIT, READ, afterWaiting(queries::live)),
-                Route.of("GET /v1/indexes?" + WAIT, READ, afterWaiting(_ -> indexes.list())),
+                Route.of("GET /v1/query/live?q&ticket&" + WAIT, READ, whenRestored(queries::live)),
+                Route.of("GET /v1/indexes?" + WAIT, READ, whenRestored(_ -> indexes.list())),
                 Route.of("PUT /v1/indexes/*/*?" + WAIT, ADMIN, indexes::put),
                 Route.of("DELETE /v1/indexes/*/*?" + WAIT, ADMIN, indexes::delete),
                 Route.of("GET /v1/collections?" + WAIT, READ, reads::collections),
@@ -103,7 +106,7 @@ public final class HttpApi implements Handler {
                 Route.of("GET /v1/status?" + WAIT, READ, afterWaiting(inTurn(_ -> statusCalls.status()))),
                 Route.of("GET /v1/fleet?" + WAIT, READ, afterWaiting(inTurn(_ -> fleetCalls.list()))),
                 Route.of("DELETE /v1/fleet/*", ADMIN, fleetCalls::retire),
-                Route.of("GET /v1/backup?" + WAIT, ADMIN, afterWaiting(backups::take)),
+                Route.of("GET /v1/backup?" + WAIT, ADMIN, whenRestored(backups::take)),
                 Route.of("GET /metrics", READ, inTurn(_ -> statusCalls.prometheus())),
                 Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),
                 Route.of("GET /openapi.json", PUBLIC, _ -> StaticPages.openApi()),
@@ -121,6 +124,8 @@ public final class HttpApi implements Handler {
         if (route.access() != PUBLIC) {
             authorisation.require();
             route.requireKnownParameters(call);
+            // So that a wrong value is found out now, and not on the day that the replica is restoring.
+            call.allowsPartial();
         }
         if (route.isRead() && !isReport(route)) {
             request.join(readsUnderWay);
@@ -193,6 +198,13 @@ public final class HttpApi implements Handler {
         return call -> {
             reads.awaitCondition(call);
             return action.answer(call);
+        };
+    }
+
+    private Route.Action whenRestored(Route.Action action) {
+        return call -> {
+            ReplicaState state = reads.awaitRestored(call);
+            return StateHeader.stamp(action.answer(call), state);
         };
     }
 

@@ -7,7 +7,7 @@ const STATES = {
   current: { tone: "good", title: "Current", meaning: "It holds what its peers have announced." },
   "catching-up": { tone: "busy", title: "Catching up", meaning: "Reads and writes work, but some writes have yet to arrive." },
   offline: { tone: "bad", title: "Offline", meaning: "Reads and writes work. New writes are sent once a depot answers." },
-  restoring: { tone: "busy", title: "Restoring", meaning: "Its disk was empty or old, so it cannot say that a record is missing." },
+  restoring: { tone: "busy", title: "Restoring", meaning: "Its disk was empty or old, so it lists no records until it has caught up." },
 };
 
 const CLOCK_TOLERANCE_MILLIS = 60_000;

@@ -72,7 +72,8 @@ class ConditionalWritesTest {
             assertNotEquals(before, conflicted.header("ETag"));
             assertEquals(
                     conflicted.header("ETag"),
-                    train.get(path + "?timeout=60s&wait_for=" + tag).header("ETag"));
+                    train.get(path + "?allow_partial=true&timeout=60s&wait_for=" + tag)
+                            .header("ETag"));
         }
     }
 

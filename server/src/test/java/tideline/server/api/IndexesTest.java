@@ -231,6 +231,7 @@ class IndexesTest {
         String second = write(other, 60);
         one.get("/v1/status?timeout=60s&wait_for=" + second).expect(200);
         other.get("/v1/status?timeout=60s&wait_for=" + first).expect(200);
+        other.get("/v1/status?timeout=60s&wait_for=current").expect(200);
     }
 
     /** The first answers come while the indexes are still behind, or being built. */

@@ -38,7 +38,8 @@ class OldFoldersTest {
     void aFolderShowsWhatItDidAndNothingIsTakenForDamage(String folder) throws Exception {
         try (var replica = release.serve(folder, NOBODY)) {
             assertEquals(
-                    release.text(folder + ".export"), replica.get("/v1/export").text());
+                    release.text(folder + ".export"),
+                    replica.get("/v1/export?allow_partial=true").text());
             assertEquals(
                     release.text(folder + ".digest"), replica.get("/v1/digest").text());
             assertFalse(Files.exists(release.root().resolve(folder + "/salvage")));
@@ -60,7 +61,7 @@ class OldFoldersTest {
         try (var depot = release.serve("restored/depot-1")) {
             assertEquals(
                     release.text("snapshot/after.export"),
-                    depot.get("/v1/export").text());
+                    depot.get("/v1/export?allow_partial=true").text());
         }
     }
 

@@ -87,6 +87,7 @@ class OldLinksTest {
     private void assertEndsAsRecorded(TestServer replica, String meeting) throws Exception {
         String expected = release.text(meeting + "/after.export");
         TestServer.eventually(
-                "the recorded export", () -> replica.get("/v1/export").text().equals(expected));
+                "the recorded export",
+                () -> replica.get("/v1/export?allow_partial=true").text().equals(expected));
     }
 }

@@ -53,9 +53,15 @@ public final class AgreementCheck {
         for (int i = 0; i < PAGES; i++) {
             Key from = writer.next(0).key();
             String path = "/v1/records/%s?limit=%d&after=%s".formatted(from.collection(), limit, from.id());
-            List<String> pages = Parallel.map(apis, api -> api.get(path).body());
+            List<String> pages =
+                    Parallel.map(apis, api -> api.allowingPartial().get(path).body());
             WrongResult.unless(allEqual(pages), "the replicas differ in %s", path);
-            records += apis.getFirst().get(path).json().path("records").size();
+            records += apis.getFirst()
+                    .allowingPartial()
+                    .get(path)
+                    .json()
+                    .path("records")
+                    .size();
         }
         return records;
     }
@@ -81,7 +87,7 @@ public final class AgreementCheck {
     }
 
     public static void awaitReadable(Api api, String tag) throws IOException, InterruptedException {
-        int status = api.get("/v1/records/none?limit=1&timeout=" + SECONDS_TO_AGREE + "s&wait_for=" + tag)
+        int status = api.get("/v1/clocks?timeout=" + SECONDS_TO_AGREE + "s&wait_for=" + tag)
                 .status();
         WrongResult.unless(status == 200, "%s did not become readable at %s: HTTP %d", tag, api.url(), status);
     }

@@ -89,7 +89,7 @@ final class ReadClient {
 
     private Optional<Glanced> glance() throws InterruptedException {
         return caller.call(
-                () -> member.api().get(MarkerRecords.BEACONS_PATH),
+                () -> member.api().allowingPartial().get(MarkerRecords.BEACONS_PATH),
                 reply -> new Glanced(
                         member.name(),
                         reply.at(),
@@ -101,7 +101,7 @@ final class ReadClient {
     /** One at a time, so that the order of a replica's scans in the record is the order of their instants. */
     private synchronized void scan(String writer, boolean last) throws InterruptedException {
         caller.call(
-                        () -> member.api().get(MarkerRecords.probesPath(writer)),
+                        () -> member.api().allowingPartial().get(MarkerRecords.probesPath(writer)),
                         reply -> new Scanned(
                                 member.name(),
                                 reply.at(),
@@ -114,7 +114,7 @@ final class ReadClient {
 
     private boolean hasAllEnds() throws InterruptedException {
         int ends = caller.call(
-                        () -> member.api().get(MarkerRecords.ENDS_PATH),
+                        () -> member.api().allowingPartial().get(MarkerRecords.ENDS_PATH),
                         reply -> reply.json().required("records").size())
                 .orElse(0);
         return ends == context.survivors().size();

@@ -60,6 +60,14 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return InputChecks.precondition(request.listHeader("If-Match"), request.listHeader("If-None-Match"));
     }
 
+    public boolean allowsPartial() {
+        return switch (text("allow_partial")) {
+            case "true" -> true;
+            case "false", "" -> false;
+            case String other -> throw badRequest("allow_partial must be true or false, not " + quote(other) + ".");
+        };
+    }
+
     public int limit() {
         String text = parameter("limit");
         if (text == null) {

@@ -12,8 +12,9 @@ import java.util.concurrent.locks.LockSupport;
 import tideline.base.bytes.Checksums;
 import tideline.clock.ClockMap;
 import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.json.JsonOutput;
-import tideline.server.http.Request;
 
 /**
  * One client's live query: it is run again whenever the store has changed, and its answer is sent if that differs.
@@ -31,7 +32,7 @@ final class LiveQuery {
     }
 
     private final BlockingReplica replica;
-    private final Request request;
+    private final Call call;
     private final OutputStream client;
     private byte[] sentHash = {};
 
@@ -40,14 +41,14 @@ final class LiveQuery {
 
     private long sentNanos = System.nanoTime();
 
-    LiveQuery(BlockingReplica replica, Request request, OutputStream client) {
+    LiveQuery(BlockingReplica replica, Call call, OutputStream client) {
         this.replica = replica;
-        this.request = request;
+        this.call = call;
         this.client = client;
     }
 
     void follow(Run query) throws IOException {
-        while (!replica.isStopping()) {
+        while (mayGoOn()) {
             ClockMap before = replica.storage().store().applied();
             long startNanos = System.nanoTime();
             query.answerTo(this::writeIfChanged);
@@ -58,6 +59,11 @@ final class LiveQuery {
             }
             awaitChange(before, endNanos + REST_RATIO * (endNanos - startNanos));
         }
+    }
+
+    /** Its client will ask again, and be told why it ended. */
+    private boolean mayGoOn() {
+        return !replica.isStopping() && !PartialAnswers.areWithheld(replica.state(), call);
     }
 
     private void writeIfChanged(JsonOutput.Content answer, OutputStream out) throws IOException {
@@ -74,12 +80,12 @@ final class LiveQuery {
     private void awaitChange(ClockMap before, long notBeforeNanos) throws IOException {
         do {
             LockSupport.parkNanos(POLL_NANOS);
-            request.requireClient();
+            call.request().requireClient();
             if (System.nanoTime() - sentNanos > KEEP_ALIVE_NANOS) {
                 client.write(": still here\n\n".getBytes(UTF_8));
                 flush();
             }
-        } while (!replica.isStopping()
+        } while (mayGoOn()
                 && (System.nanoTime() - notBeforeNanos < 0
                         || replica.storage().store().applied().equals(before)));
     }

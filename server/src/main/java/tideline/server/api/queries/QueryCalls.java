@@ -71,7 +71,7 @@ public final class QueryCalls {
         }
         request.releaseBody();
         var query = new PendingQuery(text, request, scheduler);
-        ReplicaState state = reads.awaitCondition(call);
+        ReplicaState state = reads.awaitRestored(call);
         Receiver asObject = (members, out) -> JsonOutput.writeObject(out, members);
         return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> run(query, request, asObject, out)), state);
@@ -87,7 +87,7 @@ public final class QueryCalls {
         Response response = Response.of(
                 200,
                 "text/event-stream",
-                out -> new LiveQuery(replica, request, out).follow(receiver -> run(query, request, receiver, out)));
+                out -> new LiveQuery(replica, call, out).follow(receiver -> run(query, request, receiver, out)));
         return response.header("Cache-Control", "no-store");
     }
 
@@ -95,7 +95,7 @@ public final class QueryCalls {
         String collection = call.collectionFilter();
         Key after = conflictsAfter(call, collection);
         int limit = call.limit();
-        ReplicaState state = reads.awaitCondition(call);
+        ReplicaState state = reads.awaitRestored(call);
         engine.indexOfConflicts().await(() -> !call.request().clientHasGone());
         ReadScheduler.Reading reading = (views, out) -> engine.conflicts(
                 new ConflictSearch(collection, after, limit + 1),

@@ -16,9 +16,11 @@ import tideline.record.EntityTag;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.ReadScheduler.Reading;
 import tideline.server.api.json.InputChecks;
@@ -47,11 +49,13 @@ public final class RecordReads {
 
     private final BlockingReplica replica;
     private final ReadScheduler scheduler;
+    private final PutsWhileRestoring ownPuts;
     private final Store store;
     private final Lineage lineage;
     private final Quota waiting = new Quota(Limit.WAITING_READS);
 
-    public RecordReads(BlockingReplica replica, ReadScheduler scheduler) {
+    public RecordReads(BlockingReplica replica, ReadScheduler scheduler, PutsWhileRestoring ownPuts) {
+        this.ownPuts = ownPuts;
         this.replica = replica;
         this.scheduler = scheduler;
         this.store = replica.storage().store();
@@ -63,10 +67,7 @@ public final class RecordReads {
         ReplicaState state = awaitCondition(call);
         try (View view = store.view()) {
             if (view.find(key) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
-                Merged record = entries.visible(key);
-                if (record == null) {
-                    throw missing(state);
-                }
+                Merged record = shown(key, entries, state, call);
                 if (isSmall(record)) {
                     Response response =
                             JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
@@ -74,7 +75,7 @@ public final class RecordReads {
                 }
             }
         }
-        return StateHeader.stamp(getLarge(key, state, call.request()), state);
+        return StateHeader.stamp(getLarge(key, state, call), state);
     }
 
     public Response scan(Call call) throws IOException {
@@ -94,7 +95,7 @@ public final class RecordReads {
     }
 
     public Response export(Call call) throws IOException {
-        ReplicaState state = awaitCondition(call);
+        ReplicaState state = awaitRestored(call);
         Response response = Response.of(
                 200,
                 "application/x-ndjson",
@@ -154,13 +155,22 @@ public final class RecordReads {
         return awaitsCurrent ? ReplicaState.CURRENT : replica.state();
     }
 
+    /** As {@link #awaitCondition}, for a call whose answer would be wrong if any record were missing. */
+    public ReplicaState awaitRestored(Call call) throws IOException {
+        ReplicaState state = awaitCondition(call);
+        if (PartialAnswers.areWithheld(state, call)) {
+            throw PartialAnswers.refusal();
+        }
+        return state;
+    }
+
     private interface Members {
         void write(View view, JsonGenerator json) throws IOException;
     }
 
     /** An answer that is one object, made from one view once the call's condition holds. */
     private Response object(Call call, Members members) throws IOException {
-        ReplicaState state = awaitCondition(call);
+        ReplicaState state = awaitRestored(call);
         Reading reading = asObject(members);
         return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
@@ -171,14 +181,12 @@ public final class RecordReads {
     }
 
     /** The record is read again, since holding it while waiting for the scheduler would defeat the purpose. */
-    private Response getLarge(Key key, ReplicaState state, Request request) throws IOException {
+    private Response getLarge(Key key, ReplicaState state, Call call) throws IOException {
+        Request request = call.request();
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", JsonOutput.JSON_TYPE);
         boolean headOnly = request.method().equals("HEAD");
         Reading reading = Reading.ofView((view, out) -> {
-            Merged record = view.get(key);
-            if (record == null) {
-                throw missing(state);
-            }
+            Merged record = shown(key, view.find(key), state, call);
             headers.set("ETag", EntityTag.of(record));
             if (!headOnly) {
                 JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
@@ -213,12 +221,19 @@ public final class RecordReads {
         return count;
     }
 
-    /** It carries the state from before the read. */
-    private static Problem missing(ReplicaState state) {
-        Problem problem = state == ReplicaState.RESTORING
-                ? Problem.unavailable("This replica is restoring, so it cannot tell whether the record exists."
-                        + " Ask again with wait_for=current, or ask another replica.")
-                : new Problem(404, "This replica holds no such record. Add wait_for=TAG if you expect a recent write.");
-        return problem.withHeader(StateHeader.NAME, state.toString());
+    /** @param state from before the read, which a refusal carries too */
+    private Merged shown(Key key, StoredRecord stored, ReplicaState state, Call call) {
+        if (!(stored.visible(key) instanceof Merged record)) {
+            throw state == ReplicaState.RESTORING
+                    ? PartialAnswers.inPlaceOfMissing()
+                    : new Problem(
+                                    404,
+                                    "This replica holds no such record. Add wait_for=TAG if you expect a recent write.")
+                            .withHeader(StateHeader.NAME, state.toString());
+        }
+        if (PartialAnswers.areWithheld(state, call) && !ownPuts.accountFor(key, stored)) {
+            throw PartialAnswers.refusal();
+        }
+        return record;
     }
 }

@@ -17,11 +17,13 @@ import tideline.record.origin.TooMuchToReplaceException;
 import tideline.server.api.admin.Metrics;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
 /** The calls that change records. Each checks all of its input before it saves any. */
@@ -29,9 +31,12 @@ public final class RecordWrites {
     private final BlockingReplica replica;
     private final Lineage lineage;
     private final PreconditionCost preconditions;
+    private final PutsWhileRestoring ownPuts;
     private final Metrics metrics;
 
-    public RecordWrites(BlockingReplica replica, PreconditionCost preconditions, Metrics metrics) {
+    public RecordWrites(
+            BlockingReplica replica, PreconditionCost preconditions, PutsWhileRestoring ownPuts, Metrics metrics) {
+        this.ownPuts = ownPuts;
         this.replica = replica;
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
@@ -101,12 +106,21 @@ public final class RecordWrites {
         }
         preconditions.admit(edits, call.request());
         call.authorisation().require();
+        ReplicaState state = replica.state();
+        if (PartialAnswers.areWithheld(state, call) && edits.stream().anyMatch(RecordWrites::isConditional)) {
+            throw PartialAnswers.refusal();
+        }
         long start = System.nanoTime();
         WriteOutcome outcome = replica.write(edits);
         preconditions.release(call.request());
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {
                 metrics.countSaved(tags.size(), System.nanoTime() - start);
+                if (state == ReplicaState.RESTORING) {
+                    ownPuts.add(edits, tags);
+                } else {
+                    ownPuts.clear();
+                }
                 yield tags;
             }
             case WriteOutcome.DiskFull() ->
@@ -119,6 +133,10 @@ public final class RecordWrites {
                                 + " them. Send fewer records or fields at a time, or use merge=latest.");
             case WriteOutcome.Failed(var cause) -> throw new IllegalStateException("nothing was saved", cause);
         };
+    }
+
+    private static boolean isConditional(Edit edit) {
+        return !(edit.precondition() instanceof Precondition.None);
     }
 
     private static Problem preconditionFailed(Edit edit) {

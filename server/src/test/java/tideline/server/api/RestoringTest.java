@@ -1,0 +1,86 @@
+package tideline.server.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.server.TestServer;
+import tideline.server.TestServer.Answer;
+
+/** A train with a new disk, which cannot reach a depot. */
+class RestoringTest {
+    private static final String NOBODY = "127.0.0.1:1";
+    private static final String DEFECT = "/v1/records/defects/D1";
+    private static final String PARTIAL = "?allow_partial=true";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void listsAreRefusedUnlessAPartialOneWillDo() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            train.put(DEFECT, "{}").tag();
+            for (String list : List.of("records/defects", "conflicts", "collections", "indexes", "export", "backup")) {
+                assertWithheld(train.get("/v1/" + list));
+                assertWithheld(train.get("/v1/" + list + "?allow_partial=false"));
+                train.get("/v1/" + list + PARTIAL).expect(200);
+            }
+            String count = "{\"collection\":\"defects\",\"count\":true}";
+            assertWithheld(train.call("POST", "/v1/query", count));
+            assertEquals(
+                    1,
+                    train.call("POST", "/v1/query" + PARTIAL, count)
+                            .json()
+                            .path("count")
+                            .asInt());
+            assertWithheld(train.get("/v1/query/live?q=%7B%22collection%22:%22defects%22%7D"));
+            for (String report : List.of("/v1/status", "/v1/clocks", "/v1/digest", "/metrics")) {
+                train.get(report).expect(200);
+            }
+            train.get("/v1/export?allow_partial=yes").expect(400);
+        }
+    }
+
+    @Test
+    void aConditionIsNeitherMetNorFailedForWantOfData() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            assertWithheld(train.call("PUT", DEFECT, "{}", "If-None-Match", "*"));
+            assertWithheld(train.call("PATCH", DEFECT, "{}", "If-Match", "*"));
+            assertWithheld(train.call("POST", "/v1/batch", """
+                    {"op":"put","collection":"defects","id":"D2","body":{}}
+                    {"op":"put","collection":"defects","id":"D1","body":{},"if_none_match":"*"}"""));
+            assertEquals(0, train.get("/v1/digest").json().get("records").asInt());
+
+            train.call("PUT", DEFECT + PARTIAL, "{}", "If-None-Match", "*").expect(200);
+            train.call("PUT", DEFECT + PARTIAL, "{}", "If-None-Match", "*").expect(412);
+        }
+    }
+
+    @Test
+    void aRecordIsShownOnlyIfItWasPutHere() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            assertWithheld(train.get(DEFECT + PARTIAL));
+            train.call("PATCH", DEFECT, "{\"severity\":1}").tag();
+            assertWithheld(train.get(DEFECT));
+            train.get(DEFECT + PARTIAL).expect(200);
+
+            String large = "{\"note\":\"" + "x".repeat(900_000) + "\"}";
+            for (String body : List.of("{\"severity\":2}", large)) {
+                assertEquals(train.put(DEFECT, body).tag(), train.get(DEFECT).tag());
+                assertEquals(
+                        train.call("PATCH", DEFECT, "{\"severity\":3}").tag(),
+                        train.get(DEFECT).tag());
+            }
+            train.call("DELETE", DEFECT, "").tag();
+            assertWithheld(train.get(DEFECT));
+        }
+    }
+
+    private static void assertWithheld(Answer answer) {
+        assertEquals("restoring", answer.expect(503).header("Tideline-State"));
+        assertNotNull(answer.header("Retry-After"));
+    }
+}
