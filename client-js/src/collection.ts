@@ -1,6 +1,7 @@
-import { isRefusal } from "./errors.js";
+import { conflictTags, wouldReplaceUnseen } from "./conflicts.js";
+import { isRefusal, Refused } from "./errors.js";
 import { follow } from "./events.js";
-import { allowing, answerTo, type Http, paged, save, waiting } from "./http.js";
+import { allowing, answerTo, type Http, paged, waiting } from "./http.js";
 import type { Page, Path, Query, Selector } from "./query.js";
 import type { components } from "./schema.js";
 import type { OpenStream } from "./streams.js";
@@ -17,6 +18,7 @@ import type {
   Stored,
   WriteOptions,
 } from "./types.js";
+import { BATCH_OPTIONS, requireKnown, save } from "./writes.js";
 
 const PAGE_RECORDS = 1000;
 
@@ -119,6 +121,7 @@ export class Collection<T extends object = Body> {
     change: (body: Partial<T> | undefined) => Patch<T> | Promise<Patch<T>>,
     options: BatchOptions = {},
   ): Promise<Saved> {
+    requireKnown(options, BATCH_OPTIONS);
     for (;;) {
       const record = await this.get(id, { signal: options.signal, allowPartial: options.allowPartial });
       const fields = await change(record?.body);
@@ -133,20 +136,31 @@ export class Collection<T extends object = Body> {
     }
   }
 
-  /** Settles a field's conflicts, as they were when `record` was read. One that has arrived since stays. */
-  resolve<Field extends keyof T>(
+  /**
+   * Settles a field's conflicts, as they were when `record` was read. A value that has arrived since stays. If the choice
+   * would replace it, nothing is saved, and this throws a `Refused` with status 412: read the record, and ask again.
+   */
+  async resolve<Field extends keyof T>(
     record: Stored<T>,
     field: Field,
     value: T[Field],
     options: BatchOptions = {},
   ): Promise<Saved> {
-    const conflicts = Object.hasOwn(record.conflicts, field) ? record.conflicts[field]! : [];
-    return this.#write(
-      "patch",
-      record.id,
-      { [field]: value },
-      { ...options, resolves: conflicts.map(({ tag }) => tag) },
-    );
+    requireKnown(options, BATCH_OPTIONS);
+    const { signal, allowPartial, merge } = options;
+    const resolves = conflictTags(record, field);
+    for (;;) {
+      const now = await this.get(record.id, { signal, allowPartial });
+      if (!now || wouldReplaceUnseen(record, now, field, merge)) {
+        const what = `'${String(field)}' of ${this.name}/${record.id}`;
+        throw new Refused(412, `Nothing was saved, because ${what} has changed. Read it, and decide again.`);
+      }
+      try {
+        return await this.#write("patch", record.id, { [field]: value }, { ...options, resolves, ifMatch: now.etag });
+      } catch (error) {
+        if (!isRefusal(error, 412)) throw error;
+      }
+    }
   }
 
   async #ask(query: Query<T> & { count?: boolean }, options: ReadOptions) {
@@ -158,17 +172,17 @@ export class Collection<T extends object = Body> {
 
   /** As a batch of one, in which no id can be mistaken for part of a path. */
   async #write(op: BatchLine["op"], id: string, body: object | undefined, options: WriteOptions): Promise<Saved> {
-    const { resolves, ifMatch, ifNoneMatch } = options;
+    const { resolves, ifMatch, ifNoneMatch, ...others } = options;
     const line = {
       op,
       collection: this.name,
       id,
       body,
       resolves,
-      if_match: ifMatch,
+      ...("ifMatch" in options && { if_match: ifMatch }),
       if_none_match: ifNoneMatch,
     };
-    const { tags, onPeer } = await save(this.#http, [line], options);
+    const { tags, onPeer } = await save(this.#http, [line], others);
     return { tag: tags[0]!, onPeer };
   }
 }

@@ -1,4 +1,4 @@
-import type { Stored } from "./types.js";
+import type { Merge, Stored, Tag } from "./types.js";
 
 /**
  * The different values that a person could choose between, by field, with the one in the body first. Two writers who
@@ -13,3 +13,20 @@ export function choices<T>(record: Stored<T>): Map<keyof T, T[keyof T][]> {
   }
   return byField;
 }
+
+export const conflictTags = <T>(record: Stored<T>, field: keyof T): Tag[] =>
+  (own(record.conflicts, field) ?? []).map(({ tag }) => tag);
+
+/** A write replaces the value that its field shows when it is saved. With `latest` it hides the conflicting ones too. */
+export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: keyof T, merge?: Merge): boolean {
+  const known = conflictTags(seen, field);
+  if (merge === "latest" && conflictTags(now, field).some((tag) => !known.includes(tag))) return true;
+  // Only a field with conflicts says which write it shows.
+  const winner = own(seen.winners, field);
+  if (winner) return winner.tag !== own(now.winners, field)?.tag;
+  return JSON.stringify(own(seen.body, field)) !== JSON.stringify(own(now.body, field));
+}
+
+/** A field may be called "constructor". */
+const own = <Fields extends object>(fields: Fields | undefined, name: keyof Fields) =>
+  fields && Object.hasOwn(fields, name) ? fields[name] : undefined;

@@ -1,7 +1,7 @@
 import createClient, { type Client } from "openapi-fetch";
 import { failureOfFetch, Refused } from "./errors.js";
-import type { components, paths } from "./schema.js";
-import type { BatchLine, BatchOptions, PartialOptions, ReadOptions, State, Tag } from "./types.js";
+import type { paths } from "./schema.js";
+import type { PartialOptions, ReadOptions, State } from "./types.js";
 
 export interface Connection {
   /** Such as `http://localhost:7400`. */
@@ -47,20 +47,11 @@ export async function answerTo<T>(
 /** Left out unless it is wanted, since older replicas refuse it. */
 export const allowing = ({ allowPartial }: PartialOptions) => ({ allow_partial: allowPartial || undefined });
 
-export const waiting = (options: ReadOptions) => ({ wait_for: options.waitFor, timeout: options.timeout, ...allowing(options) });
-
-/** Never sent twice: a second copy would be a new write, and could replace somebody's newer value. */
-export async function save(
-  http: Http,
-  lines: readonly BatchLine[],
-  options: BatchOptions,
-): Promise<{ tags: Tag[]; onPeer: boolean }> {
-  const { merge, waitFor, timeout, signal } = options;
-  const query = { merge, wait_for: waitFor, timeout, ...allowing(options) };
-  const body = lines as components["schemas"]["BatchLine"][];
-  const { data, response } = await answerTo(http.POST("/v1/batch", { params: { query }, body, signal }), signal);
-  return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
-}
+export const waiting = (options: ReadOptions) => ({
+  wait_for: options.waitFor,
+  timeout: options.timeout,
+  ...allowing(options),
+});
 
 /** The records of one page after another. Each page is read at one instant, but not all at the same. */
 export async function* paged<T>(

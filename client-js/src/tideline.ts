@@ -1,6 +1,6 @@
 import { Collection } from "./collection.js";
 import { follow } from "./events.js";
-import { answerTo, connect, type Connection, type Http, paged, save, waiting } from "./http.js";
+import { answerTo, connect, type Connection, type Http, paged, waiting } from "./http.js";
 import type { Index } from "./query.js";
 import { type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import type {
@@ -15,6 +15,7 @@ import type {
   StreamOptions,
   Tag,
 } from "./types.js";
+import { save } from "./writes.js";
 
 /** A feed says something every five seconds. */
 const FEED_SILENCE_MILLIS = 15_000;

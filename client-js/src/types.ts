@@ -55,7 +55,7 @@ export interface BatchOptions extends PartialOptions {
 export interface WriteOptions extends BatchOptions {
   /** Conflicting values that this write settles. */
   resolves?: Tag[];
-  /** Save only if the record on this replica still has this `etag`; or, for `"*"`, if it exists. */
+  /** Save only if the record on this replica still has this `etag`; or, for `"*"`, if it exists. `undefined` is an error. */
   ifMatch?: string;
   /** Save only if this replica has no such record. */
   ifNoneMatch?: "*";

@@ -51,6 +51,28 @@ test("concurrent updates lose no increment, and a stale condition is refused", a
   await assert.rejects(stock.delete("rails", { ifMatch: record.etag }), { name: "Refused", status: 412 });
 });
 
+test("a write that would lose its condition or a value on the way is not sent", async () => {
+  const line = { op: "put", collection: "defects", id: "D9", body: {} } as const;
+  await assert.rejects(defects.patch("D9", {}, { ifMatch: undefined }), TypeError);
+  await assert.rejects(defects.patch("D9", {}, { if_match: "*" } as {}), TypeError);
+  await assert.rejects(depot.client.batch([{ ...line, if_match: undefined }]), TypeError);
+  await assert.rejects(depot.client.batch([line], { ifMatch: "*" } as {}), TypeError);
+  await assert.rejects(defects.patch("D9", { severity: NaN }), TypeError);
+  assert.equal(await defects.get("D9"), undefined);
+});
+
+test("a replica with a new disk lists its records only if a partial list will do", async (t) => {
+  const train = await new Replica("train-1").start("--peer=127.0.0.1:2");
+  t.after(() => train.remove());
+  const notes = train.client.collection("notes");
+  await assert.rejects(notes.put("N1", {}, { ifNoneMatch: "*" }), { status: 503, state: "restoring" });
+  await assert.rejects(notes.count(), { status: 503, state: "restoring" });
+
+  await notes.put("N1", {}, { ifNoneMatch: "*", allowPartial: true });
+  assert.equal(await notes.count({}, { allowPartial: true }), 1);
+  for await (const page of notes.live({}, { allowPartial: true })) return assert.equal(page.records.length, 1);
+});
+
 test("a refusal, no answer and an abort can be told apart", async () => {
   const stranger = new Tideline({ url: `http://${depot.http}` });
   await assert.rejects(stranger.status(), { name: "Refused", status: 401, state: "current", message: /token/ });
@@ -78,7 +100,12 @@ test("edits made in a tunnel give a choice where they differ, and it is resolved
   assert.deepEqual([shown.tag, lost.tag], [record.tag, tag]);
   assert.ok(0 < lost.written_at_millis && lost.written_at_millis <= shown.written_at_millis);
 
-  assert.ok((await defects.resolve(record, "severity", 5, { waitFor: "peer", timeout: "60s" })).onPeer);
+  await defects.patch("D1", { severity: 4 });
+  await assert.rejects(defects.resolve(record, "severity", 5), { name: "Refused", status: 412 });
+  const [again] = (await defects.query({ selector: { _id: "D1" } })).records;
+  assert.deepEqual(choices(again!), new Map([["severity", [4, 5]]]));
+
+  assert.ok((await defects.resolve(again!, "severity", 5, { waitFor: "peer", timeout: "60s" })).onPeer);
   const settled = (await train.client
     .collection<Defect>("defects")
     .get("D1", { waitFor: (await defects.get("D1"))!.tag }))!;

@@ -1,7 +1,7 @@
 // A line's open defects. Every read and write goes to the replica on this train, so a tunnel changes nothing here.
 
-import { completed, dangerOf, disputesOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
-import { call, evenIfPartial, send, watch } from "./replica.js";
+import { completed, contentOf, dangerOf, disputesOf, jsonOf, severityOf, tagsToSettle, valuesOf } from "./disputes.js";
+import { call, evenIfPartial, Refusal, send, watch } from "./replica.js";
 
 const COLLECTION = "line-defects";
 const MOST_SHOWN = 50;
@@ -14,8 +14,10 @@ const fromTemplate = (id) => byId(id).content.firstElementChild.cloneNode(true);
 const form = byId("log");
 
 const line = () => Number(byId("line").value);
-const nameOf = (record) => record.body.note ?? "A defect with no description";
-const labelOf = (severity) => form.severity.options[severity - 1]?.text ?? severity;
+const textOf = (value) => (typeof value === "string" ? value : jsonOf(value));
+const nameOf = (record) => textOf(record.body.note ?? "A defect with no description");
+const kmOf = (record) => `km ${textOf(record.body.km ?? "unknown")}`;
+const labelOf = (severity) => [...form.severity.options].find(({ value }) => value === textOf(severity))?.text ?? textOf(severity);
 const writerOf = (write) => write.tag.split(":")[0];
 const timeOf = (write) =>
   new Date(write.written_at_millis).toLocaleString([], {
@@ -72,8 +74,9 @@ const drawn = new Map();
 
 /** Drawing the same records again would take a button from under a finger. */
 function redraw(id, records, cardsOf) {
-  if (drawn.get(id) === JSON.stringify(records)) return;
-  drawn.set(id, JSON.stringify(records));
+  const content = records.map(contentOf).join();
+  if (drawn.get(id) === content) return;
+  drawn.set(id, content);
   byId(id).replaceChildren(...records.flatMap(cardsOf));
 }
 
@@ -83,7 +86,7 @@ function defectCard(record) {
   const origin = disputesOf(record).length ? "crews disagree, see above" : `${writerOf(record)}, ${timeOf(record)}`;
   card.dataset.severity = severityOf(record);
   heading.textContent = nameOf(record);
-  detail.textContent = `km ${record.body.km ?? "unknown"} · ${origin}`;
+  detail.textContent = `${kmOf(record)} · ${origin}`;
   menu.append(...[...form.severity.options].map(({ text, value }) => new Option(text, value)));
   menu.value = severityOf(record);
   menu.onchange = async () => {
@@ -100,7 +103,7 @@ function conflictCard(record, writes) {
   const isFixed = valuesOf(record, "status").every((status) => status === "fixed");
   const aside = isFixed && about === "severity" ? "It is marked fixed, and a rating opens it again. " : "";
   heading.textContent = nameOf(record);
-  detail.textContent = `Line ${record.body.line}, km ${record.body.km ?? "unknown"}. Crews out of touch with each other disagree. ${aside}Which ${about} is right?`;
+  detail.textContent = `Line ${textOf(record.body.line ?? "unknown")}, ${kmOf(record)}. Crews out of touch with each other disagree. ${aside}Which ${about} is right?`;
   for (const write of writes) {
     const button = fromTemplate("choice");
     const [what, when] = button.children;
@@ -118,7 +121,7 @@ function inWords(record, fields) {
   if ("severity" in fields) return `rated it ${labelOf(fields.severity)}`;
   if (fields.status === "open") return `kept it open, at ${labelOf(severityOf(record))}`;
   const [[field, value]] = Object.entries(fields);
-  return `set its ${field} to ${JSON.stringify(value)}`;
+  return `set its ${field} to ${jsonOf(value)}`;
 }
 
 /**
@@ -128,9 +131,7 @@ function inWords(record, fields) {
 function set(seen, fields) {
   return attempt(async () => {
     const answer = await send("GET", evenIfPartial(`records/${COLLECTION}/${encodeURIComponent(seen.id)}`));
-    const content = ({ body, conflicts }) => JSON.stringify([body, conflicts]);
-    if (content(await answer.json()) !== content(seen))
-      throw new Error("This defect has just changed. Look at it again.");
+    if (contentOf(await answer.json()) !== contentOf(seen)) throw new Refusal("", 412);
     const chosen = completed(seen, fields);
     // With its line, a defect that the office deletes meanwhile still comes back on the list.
     const body = { line: seen.body.line, ...chosen };
@@ -154,14 +155,17 @@ async function attempt(saving) {
     refresh();
     return true;
   } catch (error) {
-    const text =
-      error instanceof TypeError || error instanceof DOMException
-        ? "That may not have been saved. Check it once the database answers."
-        : `That was not saved. ${error.message}`;
-    Object.assign(byId("problem"), { hidden: false, textContent: text });
+    Object.assign(byId("problem"), { hidden: false, textContent: explain(error) });
     problemUntil = Date.now() + PROBLEM_MILLIS;
     return false;
   }
+}
+
+function explain(error) {
+  if (!(error instanceof Refusal)) return "That may not have been saved. Check it once the database answers.";
+  // This does not say "not saved", since a browser may resend a write unseen, and the copy then fails its condition.
+  if (error.status === 412) return "This defect has just changed. Look at it again.";
+  return `That was not saved. ${error.message}`;
 }
 
 function showSync(state, unsent) {
@@ -217,21 +221,38 @@ async function poll() {
 /** Random, so that crews who cannot reach each other never choose the same. */
 const newId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("-");
 
-// The id is chosen beforehand, so pressing again after a lost answer cannot log the defect twice.
-let nextId = newId();
+const entered = () => ({
+  line: line(),
+  note: form.note.value,
+  km: form.km.valueAsNumber,
+  severity: Number(form.severity.value),
+});
+
+/**
+ * The ids of the defects that may or may not have been saved, by what was entered. Pressing again for the same defect
+ * cannot log it twice, and another defect never takes its id.
+ */
+const unconfirmed = new Map();
+
+async function logOnce(id, defect) {
+  const body = { ...defect, status: "open", logged_at: new Date().toISOString() };
+  try {
+    await save({ op: "put", id, body, if_none_match: "*" });
+  } catch (error) {
+    // Only an earlier press can have made it, and somebody may have changed it since.
+    if (error.status !== 412) throw error;
+  }
+}
+
 form.onsubmit = async (event) => {
   event.preventDefault();
-  const body = {
-    line: line(),
-    status: "open",
-    logged_at: new Date().toISOString(),
-    note: form.note.value,
-    km: form.km.valueAsNumber,
-    severity: Number(form.severity.value),
-  };
-  if (await attempt(() => save({ op: "put", id: nextId, body }))) {
-    nextId = newId();
-    form.reset();
+  const defect = entered();
+  const key = JSON.stringify(defect);
+  if (!unconfirmed.has(key)) unconfirmed.set(key, newId());
+  if (await attempt(() => logOnce(unconfirmed.get(key), defect))) {
+    unconfirmed.delete(key);
+    // The crew may have begun on the next defect meanwhile.
+    if (JSON.stringify(entered()) === key) form.reset();
   }
 };
 byId("line").onchange = watchLine;

@@ -9,8 +9,23 @@ const VERDICT = ["severity", "status"];
 /** The value that is shown, and those that conflict with it. */
 export const valuesOf = (record, field) => [record.body[field], ...rivalsOf(record, field).map(({ value }) => value)];
 
+/** Any writer can put any value in a field, even one too deep to print, and one such record must not blank the list. */
+export function jsonOf(value) {
+  try {
+    return JSON.stringify(value);
+  } catch {
+    return "something unreadable";
+  }
+}
+
+/** The same for two records that a person would take to be the same. */
+export const contentOf = ({ id, tag, body, conflicts }) =>
+  JSON.stringify([id, tag, ...[body, conflicts].map((fields) => Object.entries(fields).map(jsonOf))]);
+
+const ratingOf = (value) => (typeof value === "object" ? 0 : Number(value) || 0);
+
 /** Until somebody settles a conflict, the most dangerous rating stands. */
-export const severityOf = (record) => Math.max(...valuesOf(record, "severity").map((value) => Number(value) || 0));
+export const severityOf = (record) => Math.max(...valuesOf(record, "severity").map(ratingOf));
 
 /** What a write of these fields must name to settle them. */
 export const tagsToSettle = (record, fields) => [
@@ -20,7 +35,7 @@ export const tagsToSettle = (record, fields) => [
 /** The questions that a person must answer. Each is a list of writes, as `{ tag, written_at_millis, fields }`. */
 export function disputesOf(record) {
   const others = Object.keys(record.conflicts).filter((field) => !VERDICT.includes(field));
-  const differs = (field) => new Set(valuesOf(record, field).map((value) => JSON.stringify(value))).size > 1;
+  const differs = (field) => new Set(valuesOf(record, field).map(jsonOf)).size > 1;
   return [VERDICT, ...others.map((field) => [field])]
     .filter((group) => group.some(differs))
     .map((group) => writesTo(record, group));
@@ -35,7 +50,7 @@ export function completed(record, fields) {
 /** The severity that would stand if this write were chosen, or 0. */
 export function dangerOf(record, write) {
   const { status, severity } = completed(record, write.fields);
-  return status === "open" ? severity : 0;
+  return status === "open" ? ratingOf(severity) : 0;
 }
 
 const rivalsOf = (record, field) => (Object.hasOwn(record.conflicts, field) ? record.conflicts[field] : []);

@@ -6,6 +6,14 @@ const PATIENCE_MILLIS = 15_000;
 /** Whoever serves this page says where the replica is, and what token it takes if it needs one. */
 const { url, token } = await (await fetch("replica.json")).json();
 
+/** The replica said no, and has changed nothing. After any other error, a write may have been saved. */
+export class Refusal extends Error {
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
 export const call = async (method, path, body) => (await send(method, path, body)).json();
 
 /**
@@ -22,8 +30,10 @@ export async function send(method, path, body) {
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
-  if (!answer.ok) throw new Error((await answer.json()).detail);
-  return answer;
+  if (answer.ok) return answer;
+  // A proxy may have passed the request on, and a replica that has failed may have saved it.
+  if (!answer.headers.has("Tideline-State") || answer.status === 500) throw new Error(`HTTP ${answer.status}`);
+  throw new Refusal((await answer.json()).detail, answer.status);
 }
 
 /**

@@ -43,6 +43,9 @@ public record Edit(
 
     public Edit {
         resolves = List.copyOf(resolves);
+        if (ifMatch != null && ifNoneMatch != null) {
+            throw new IllegalArgumentException("an edit takes one condition: that its record is unchanged, or absent");
+        }
     }
 
     /** Sets the body's fields and removes all others. */
@@ -67,14 +70,22 @@ public record Edit(
         return new Edit(op, collection, id, body, merge, conflicts, ifMatch, ifNoneMatch);
     }
 
-    /** Refused, with the rest of its batch, unless the record on that replica still has this {@link Stored#etag}. */
-    public Edit ifUnchanged(String etag) {
-        return new Edit(op, collection, id, body, merge, resolves, etag, null);
+    /**
+     * Refused, with the rest of its batch, unless the record on that replica still has this {@link Stored#etag}.
+     *
+     * @throws IllegalArgumentException if that is null, as it is for a record from a scan or a query
+     */
+    public Edit ifUnchanged(@Nullable String etag) {
+        if (etag == null) {
+            throw new IllegalArgumentException(
+                    "there is no ETag to compare " + id + " with. Only a record that was read with get has one");
+        }
+        return new Edit(op, collection, id, body, merge, resolves, etag, ifNoneMatch);
     }
 
     /** Refused, with the rest of its batch, if that replica has the record. */
     public Edit ifAbsent() {
-        return new Edit(op, collection, id, body, merge, resolves, null, "*");
+        return new Edit(op, collection, id, body, merge, resolves, ifMatch, "*");
     }
 
     /**

@@ -101,11 +101,34 @@ public final class Records<T> {
 
     /**
      * Sets a field and settles the conflicts that {@code seen} shows on it. Another replica's value that has arrived
-     * since, and lost, stays a conflict.
+     * since, and lost, stays a conflict. One that has won would be replaced unseen, so then nothing is saved.
+     *
+     * @throws Refused as a {@linkplain Refused#isPreconditionFailure failed precondition}, if the field shows another
+     *     value by now, or the record is gone
      */
     public Tag resolve(Stored<T> seen, String field, @Nullable Object value) {
         Edit choice = Edit.patch(collection, seen.id(), Collections.singletonMap(field, value));
-        return replica.write(choice.resolving(seen.conflictTags(field)));
+        while (get(seen.id()).orElse(null) instanceof Stored<T> now && showsTheSame(seen, now, field)) {
+            Optional<Tag> saved =
+                    attempt(choice.resolving(seen.conflictTags(field)).ifUnchanged(now.etag()));
+            if (saved.isPresent()) {
+                return saved.get();
+            }
+        }
+        throw new Refused(
+                412,
+                "Nothing was saved, because '%s' of %s/%s has changed. Read it, and decide again."
+                        .formatted(field, collection, seen.id()));
+    }
+
+    /** Only a field with conflicts says which write it shows. */
+    private static boolean showsTheSame(Stored<?> seen, Stored<?> now, String field) {
+        if (seen.winners().get(field) instanceof Stored.Winner winner) {
+            return winner.equals(now.winners().get(field));
+        }
+        return Objects.equals(
+                Json.of(seen.body()).members().get(field),
+                Json.of(now.body()).members().get(field));
     }
 
     private static Tag tagOf(Http.Answer answer) {

@@ -45,6 +45,7 @@ final class ScriptedReplica implements AutoCloseable {
                 exchange.getRequestHeaders().getFirst("Last-Event-ID"),
                 new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
         Answer answer = answers.remove();
+        exchange.getResponseHeaders().set("ETag", "e" + requests.size());
         exchange.sendResponseHeaders(answer.status(), 0);
         exchange.getResponseBody().write(answer.body().getBytes(UTF_8));
         exchange.getResponseBody().flush();

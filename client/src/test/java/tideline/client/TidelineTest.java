@@ -59,9 +59,11 @@ class TidelineTest {
 
     @Test
     void resolvingNamesTheConflictsThatWereSeenOnThatField() {
-        replica.answers(200, """
+        String record = """
                 {"id":"../a b","body":{"severity":2,"crew":7},"tag":"a:1:2","conflicts":{
-                  "severity":[{"value":5,"tag":"b:2:9"}],"crew":[{"value":8,"tag":"c:3:1"}]}}""");
+                  "severity":[{"value":5,"tag":"b:2:9"}],"crew":[{"value":8,"tag":"c:3:1"}]}}""";
+        replica.answers(200, record);
+        replica.answers(200, record);
         replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
 
         Stored<Defect> seen = defects.get("../a b").orElseThrow();
@@ -72,8 +74,33 @@ class TidelineTest {
                 replica.requests.getFirst().target());
         assertEquals("""
                 {"op":"patch","collection":"defects","id":"../a b","body":{"severity":5},\
-                "merge":"keep","resolves":["b:2:9"]}
+                "merge":"keep","resolves":["b:2:9"],"if_match":"e2"}
                 """, replica.requests.getLast().body());
+    }
+
+    @Test
+    void resolvingReplacesNoValueThatWonSinceTheRecordWasListed() {
+        replica.answers(200, "{\"records\":[" + disputed(2, "a:1:2") + "]}");
+        replica.answers(200, disputed(2, "a:1:2"));
+        replica.answers(412, "{}");
+        replica.answers(200, disputed(5, "c:3:1"));
+        Stored<Defect> seen = defects.query(Query.ALL).findFirst().orElseThrow();
+
+        Refused refused = assertThrows(Refused.class, () -> defects.resolve(seen, "severity", 1));
+
+        assertTrue(refused.isPreconditionFailure());
+        assertEquals(4, replica.requests.size());
+        assertTrue(replica.requests.get(2).body().contains("\"if_match\":\"e2\""));
+    }
+
+    @Test
+    void noConditionIsDropped() {
+        Edit edit = Edit.delete("defects", "D1");
+
+        assertThrows(IllegalArgumentException.class, () -> edit.ifUnchanged(null));
+        assertThrows(
+                IllegalArgumentException.class, () -> edit.ifUnchanged("e1").ifAbsent());
+        assertThrows(IllegalArgumentException.class, () -> edit.ifAbsent().ifUnchanged("e1"));
     }
 
     @Test
@@ -128,6 +155,12 @@ class TidelineTest {
             assertEquals("9", feed.cursor());
         }
         assertEquals("1", replica.requests.getLast().lastEventId());
+    }
+
+    private static String disputed(int severity, String tag) {
+        return """
+                {"id":"D1","body":{"severity":%d},"tag":"%s","conflicts":{"severity":[{"value":1,"tag":"b:2:9"}]},
+                 "winners":{"severity":{"tag":"%s","written_at_millis":1}}}""".formatted(severity, tag, tag);
     }
 
     private static String record(String id) {

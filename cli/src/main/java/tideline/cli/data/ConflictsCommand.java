@@ -7,7 +7,10 @@ import tideline.client.Tideline;
 @Command(
         name = "conflicts",
         description = "Lists the records that hold concurrent values which differ.",
-        footer = "%nSettle one with: tideline patch COLLECTION ID '{\"field\":value}' --resolves TAG")
+        footer = {
+            "%nTo settle one, look at it with `tideline get`, which gives its ETag, and then:",
+            "  tideline patch COLLECTION ID '{\"field\":value}' --resolves TAG --if-match ETAG"
+        })
 public final class ConflictsCommand extends ReadCommand {
     @Override
     ExitCode read(Tideline replica) throws IOException {

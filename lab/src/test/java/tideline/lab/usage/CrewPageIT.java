@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tideline.client.Edit;
 import tideline.client.Json;
+import tideline.client.Query;
 import tideline.client.Records;
 import tideline.client.Tag;
 import tideline.lab.demo.CrewSite;
@@ -154,6 +155,49 @@ class CrewPageIT {
         train.link().heal();
         browser.awaitText("#defects", "Crack");
         browser.awaitNone("#incomplete");
+    }
+
+    @Test
+    void aDefectWhoseAnswerWasLostIsNeitherLoggedTwiceNorReplacedByTheNext() {
+        browser.click("#line option[value='30']");
+        browser.run("""
+                const real = window.fetch;
+                window.losses = 2;
+                window.fetch = async (url, request) => {
+                  const answer = await real(url, request);
+                  if (url.includes("/batch") && losses-- > 0) throw new TypeError("the answer was lost");
+                  return answer;
+                };
+                """);
+        log("Broken rail");
+        browser.awaitText("#problem", "may not have been saved");
+        browser.awaitText("#defects", "Broken rail");
+        log("Weeds");
+        browser.awaitText("#defects", "Weeds");
+        log("Weeds");
+        browser.awaitNone("#log:valid");
+
+        List<String> notes = train.client()
+                .records(DEFECTS, Json.class)
+                .query(Query.where(Map.of("line", 30)).ascending("note"))
+                .map(defect -> defect.body().members().get("note").as(String.class))
+                .toList();
+        assertEquals(List.of("Broken rail", "Weeds"), notes);
+    }
+
+    @Test
+    void aRecordOfOddValuesDoesNotBlankTheList() {
+        String odd = "{\"toString\":0}";
+        String body = "{\"line\":12,\"status\":\"open\",\"severity\":%s,\"note\":%s,\"km\":%s}";
+        Records<Json> defects = train.client().records(DEFECTS, Json.class);
+        defects.put("odd", Json.parse(body.formatted(odd, odd, odd)));
+        try {
+            browser.open(site.origin() + "/train-1/");
+            browser.awaitText("#defects", odd);
+            browser.awaitText("#defects", "Crack");
+        } finally {
+            defects.delete("odd");
+        }
     }
 
     private static void log(String note) {

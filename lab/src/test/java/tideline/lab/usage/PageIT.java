@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.client.Endpoint;
 import tideline.client.Json;
+import tideline.client.Records;
 import tideline.client.Stored;
 import tideline.client.Tag;
 import tideline.client.Tideline;
@@ -77,6 +78,32 @@ class PageIT {
         assertEquals(crews, settled.body());
         assertEquals(Map.of(), settled.conflicts());
         assertNull(browser.run("return window.attacked"));
+    }
+
+    @Test
+    void aChoiceDoesNotReplaceAValueThatArrivedAfterThePageWasDrawn() {
+        SmallFleet.Train train = fleet.trains().getFirst();
+        Records<Json> office = fleet.depot().records("defects", Json.class);
+        train.link().cut();
+        train.link().reset();
+        Tag inTunnel = train.client().records("defects", Json.class).patch("late", Map.of("severity", 1));
+        office.patch("late", Map.of("severity", 2));
+        train.link().heal();
+        fleet.depot().after(inTunnel, PATIENCE).digest();
+        browser.open(fleet.depotUrl() + "/?late#conflicts");
+        browser.awaitText("#record h2", "late");
+
+        office.patch("late", Map.of("severity", 5));
+        browser.click("#record .choice.busy button");
+
+        try {
+            browser.awaitText("#record .problem", "has just changed");
+            assertEquals(
+                    Json.parse("{\"severity\":5}"),
+                    office.get("late").orElseThrow().body());
+        } finally {
+            office.delete("late");
+        }
     }
 
     @Test

@@ -5,7 +5,12 @@ import { byId } from "./dom.js";
 const PATIENCE_MILLIS = 15_000;
 
 /** The replica answered with an error, as opposed to not answering. */
-export class Refusal extends Error {}
+export class Refusal extends Error {
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
 
 export async function get(path, parameters = {}) {
   return JSON.parse(await call(withQuery(path, parameters)));
@@ -14,6 +19,13 @@ export async function get(path, parameters = {}) {
 /** As get, but numbers keep their spelling: resolving a conflict must not round the value that is chosen. */
 export async function getExactly(path, parameters) {
   return parseExactly(await call(withQuery(path, parameters)));
+}
+
+/** A record, and the ETag with which a write can be made conditional on it. */
+export async function getRecord(collection, id) {
+  if (id === "." || id === "..") throw new Refusal("A browser cannot ask for this id. Use the command line.");
+  const answer = await send(`v1/records/${collection}/${encodeURIComponent(id)}`);
+  return { ...parseExactly(await answer.text()), etag: answer.headers.get("ETag") };
 }
 
 export async function postExactly(path, body) {
@@ -44,17 +56,20 @@ function withQuery(path, parameters) {
   return `${path}?${given.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
 }
 
-async function call(url, request = {}, headers = {}) {
+const call = async (...request) => (await send(...request)).text();
+
+async function send(url, request = {}, headers = {}) {
   const token = sessionStorage.getItem("token");
   const answer = await fetch(url, {
     ...request,
     headers: token ? { ...headers, Authorization: `Bearer ${token}` } : headers,
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
-  if (answer.ok) return answer.text();
+  if (answer.ok) return answer;
+  if (!answer.headers.has("Tideline-State")) throw new Error(`Something other than the replica answered, with HTTP ${answer.status}.`);
   if (answer.status === 401) askForToken(token ? "This replica does not know that token." : "This replica needs a token.");
   if (answer.status === 403) askForToken("That token may not do this. Enter one that may write.");
-  throw new Refusal((await answer.json()).detail);
+  throw new Refusal((await answer.json()).detail, answer.status);
 }
 
 function askForToken(reason) {

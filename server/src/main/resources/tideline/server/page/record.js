@@ -1,6 +1,6 @@
 // One record, field by field, with a choice wherever a field has conflicts.
 
-import { write } from "./api.js";
+import { getRecord, Refusal, write } from "./api.js";
 import { byId, element } from "./dom.js";
 
 const MOST_FIELDS = 500;
@@ -25,11 +25,7 @@ export function showRecord(record, afterResolving) {
   const fields = Object.entries(record.body).sort(([a], [b]) => conflicts.has(b) - conflicts.has(a));
   const problem = element("p", { className: "problem", role: "alert" });
 
-  const choose = (name, value) => {
-    const resolves = conflicts.get(name).map((conflict) => conflict.tag);
-    write({ op: "patch", collection: record.collection, id: record.id, body: { [name]: value }, resolves })
-      .then(afterResolving, (error) => (problem.textContent = error.message));
-  };
+  const choose = (name, value) => settle(record, name, value).then(afterResolving, (error) => (problem.textContent = explain(error)));
   const field = ([name, value]) => {
     const content = conflicts.has(name) ? choices(value, record.winners[name], conflicts.get(name), (chosen) => choose(name, chosen)) : [shown(value)];
     return element("div", { className: "field" }, element("dt", {}, name), element("dd", {}, ...content));
@@ -46,6 +42,21 @@ export function showRecord(record, afterResolving) {
     element("dl", {}, ...fields.slice(0, MOST_FIELDS).map(field)),
     fields.length > MOST_FIELDS ? `…and ${fields.length - MOST_FIELDS} more fields.` : "",
   );
+}
+
+/** A write replaces the value that its field shows by then, so that must still be the one that the person was shown. */
+async function settle(seen, name, value) {
+  const { collection, id } = seen;
+  const now = await getRecord(collection, id);
+  if (new Map(Object.entries(now.winners ?? {})).get(name)?.tag !== seen.winners[name].tag) throw new Refusal("", 412);
+  const resolves = seen.conflicts[name].map((conflict) => conflict.tag);
+  await write({ op: "patch", collection, id, body: { [name]: value }, resolves, if_match: now.etag });
+}
+
+function explain(error) {
+  // This does not say "not saved", since a browser may resend a write unseen, and the copy then fails its condition.
+  if (error.status === 412) return "This record has just changed. Load the page again, and look at it.";
+  return error instanceof Refusal && error.status !== 500 ? error.message : `That may or may not have been saved. ${error.message}`;
 }
 
 function choices(value, winner, conflicts, choose) {

@@ -1,0 +1,38 @@
+import { allowing, answerTo, type Http } from "./http.js";
+import type { components } from "./schema.js";
+import type { BatchLine, BatchOptions, Tag } from "./types.js";
+
+export const BATCH_OPTIONS = ["merge", "waitFor", "timeout", "allowPartial", "signal"];
+
+/** The compiler does not see plain JavaScript, nor a spread, and a misspelt condition would be no condition. */
+export function requireKnown(options: object, known: readonly string[]) {
+  const unknown = Object.keys(options).find((name) => !known.includes(name));
+  if (unknown !== undefined) throw new TypeError(`Nothing was saved, because this call has no option "${unknown}".`);
+}
+
+/** Never sent twice: a second copy would be a new write, and could replace somebody's newer value. */
+export async function save(
+  http: Http,
+  lines: readonly BatchLine[],
+  options: BatchOptions,
+): Promise<{ tags: Tag[]; onPeer: boolean }> {
+  requireKnown(options, BATCH_OPTIONS);
+  const { merge, waitFor, timeout, signal } = options;
+  const query = { merge, wait_for: waitFor, timeout, ...allowing(options) };
+  const body = lines as components["schemas"]["BatchLine"][];
+  const text = asJson(lines);
+  const call = http.POST("/v1/batch", { params: { query }, body, bodySerializer: () => text, signal });
+  const { data, response } = await answerTo(call, signal);
+  return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
+}
+
+/** Refuses what JSON would change in silence. It leaves out `undefined`, and turns `NaN` into a `null` that removes a field. */
+function asJson(lines: readonly BatchLine[]): string {
+  if (lines.some((line) => "if_match" in line && typeof line.if_match !== "string"))
+    throw new TypeError("Nothing was saved, because there is no ETag to match. Only a record from `get` has one.");
+  return JSON.stringify(lines, (name, value) => {
+    if (typeof value === "number" && !Number.isFinite(value))
+      throw new TypeError(`Nothing was saved, because "${name}" is ${value}, which JSON cannot hold.`);
+    return value;
+  });
+}
