@@ -1,20 +1,20 @@
 import type { State } from "./types.js";
 
-/** The replica answered, and said no. A 4xx or a 507 has changed nothing. */
+/** The replica answered, and said no. Unless the status is 500, nothing was changed. */
 export class Refused extends Error {
   override readonly name = "Refused";
 
   constructor(
     readonly status: number,
     detail: string,
-    /** Absent if the answer came over a WebSocket, or from something in between, such as a proxy. */
+    /** Absent if the answer came over a WebSocket. */
     readonly state?: State,
   ) {
     super(detail);
   }
 }
 
-/** The replica could not be reached, or its answer was cut short. Unless this is a `NotSent`, a write may have been saved. */
+/** The replica could not be reached, its answer was cut short, or a proxy answered in its place. Unless this is a `NotSent`, a write may have been saved. */
 export class NoAnswer extends Error {
   override readonly name: string = "NoAnswer";
 

@@ -1,5 +1,5 @@
 import createClient, { type Client } from "openapi-fetch";
-import { failureOfFetch, Refused } from "./errors.js";
+import { failureOfFetch, NoAnswer, Refused } from "./errors.js";
 import type { paths } from "./schema.js";
 import type { PartialOptions, ReadOptions, State } from "./types.js";
 
@@ -38,8 +38,11 @@ export async function answerTo<T>(
     throw failureOfFetch(cause);
   });
   if (!response.ok) {
+    // A proxy may have passed a write on before it failed, and its 404 says nothing of any record.
+    const state = response.headers.get("Tideline-State") as State | null;
+    if (!state) throw new NoAnswer(`something else did, with HTTP ${response.status}`);
     const detail = (error as { detail?: string } | undefined)?.detail ?? `HTTP ${response.status}`;
-    throw new Refused(response.status, detail, (response.headers.get("Tideline-State") as State | null) ?? undefined);
+    throw new Refused(response.status, detail, state);
   }
   return { data: data as T, response };
 }

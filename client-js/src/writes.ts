@@ -1,3 +1,4 @@
+import { NoAnswer, Refused } from "./errors.js";
 import { allowing, answerTo, type Http } from "./http.js";
 import type { components } from "./schema.js";
 import type { BatchLine, BatchOptions, Tag } from "./types.js";
@@ -10,7 +11,10 @@ export function requireKnown(options: object, known: readonly string[]) {
   if (unknown !== undefined) throw new TypeError(`Nothing was saved, because this call has no option "${unknown}".`);
 }
 
-/** Never sent twice: a second copy would be a new write, and could replace somebody's newer value. */
+/**
+ * Never sent twice: a second copy would be a new write, and could replace somebody's newer value. But a browser resends
+ * a request, unseen, if its connection is reset. So it carries a key, by which the replica knows the copy.
+ */
 export async function save(
   http: Http,
   lines: readonly BatchLine[],
@@ -21,9 +25,21 @@ export async function save(
   const query = { merge, wait_for: waitFor, timeout, ...allowing(options) };
   const body = lines as components["schemas"]["BatchLine"][];
   const text = asJson(lines);
-  const call = http.POST("/v1/batch", { params: { query }, body, bodySerializer: () => text, signal });
-  const { data, response } = await answerTo(call, signal);
+  const params = { query, header: { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") } };
+  const sentMillis = Date.now();
+  const call = http.POST("/v1/batch", { params, body, bodySerializer: () => text, signal });
+  const { data, response } = await answerTo(call, signal).catch(async (error) => {
+    if (error instanceof Refused && mayHaveForgotten((await call).response, sentMillis))
+      throw new NoAnswer(`it cannot tell whether it had saved this before. It now says: ${error.message}`);
+    throw error;
+  });
+  if (!Array.isArray(data?.tags)) throw new NoAnswer("something else did");
   return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
+}
+
+/** Whether the replica has started again, or dropped keys, since the request was first sent. */
+function mayHaveForgotten({ headers }: Response, sentMillis: number): boolean {
+  return Number(headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) < Date.now() - sentMillis;
 }
 
 /** Refuses what JSON would change in silence. It leaves out `undefined`, and turns `NaN` into a `null` that removes a field. */

@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 import { Tideline } from "tideline-client";
-import { Replica } from "./replica.js";
+import { Replica, TOKEN } from "./replica.js";
 
 const write = (url: string) => new Tideline({ url }).collection("notes").put("N1", {});
 
@@ -24,3 +24,35 @@ test("a write whose connection broke may have been saved", async (t) => {
 
   await assert.rejects(write(`http://127.0.0.1:${(server.address() as AddressInfo).port}`), { name: "NoAnswer" });
 });
+
+test("a proxy's error says nothing of a write or a record", async () => {
+  for (const status of [200, 404, 502, 504]) {
+    const fetch = async () => new Response("<html/>", { status });
+    const notes = new Tideline({ url: "http://proxy", fetch }).collection("notes");
+    await assert.rejects(notes.put("N1", {}), { name: "NoAnswer" });
+    await assert.rejects(notes.get("N1"), { name: "NoAnswer" });
+  }
+});
+
+test(
+  "a request that is resent unseen, as a browser does, is applied once and never reported as refused",
+  { timeout: 120_000 },
+  async (t) => {
+    const depot = await new Replica("depot-1").start();
+    t.after(() => depot.remove());
+    let meanwhile = async () => {};
+    const twice = async (request: Request) => {
+      await (await fetch(request.clone())).text();
+      if (request.method === "POST") await meanwhile();
+      return fetch(request);
+    };
+    const url = `http://${depot.http}`;
+    const stock = new Tideline({ url, token: TOKEN, fetch: twice }).collection<{ taken: number }>("stock");
+    const take = () => stock.update("rails", (rails) => ({ taken: (rails?.taken ?? 0) + 4 }), { signal: t.signal });
+
+    await take();
+    meanwhile = async () => void (await depot.kill(), await depot.start());
+    await assert.rejects(take(), { name: "NoAnswer", message: /cannot tell/ });
+    assert.equal((await stock.get("rails"))?.body.taken, 8);
+  },
+);

@@ -3,10 +3,13 @@ package tideline.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -93,7 +96,22 @@ public final class TidelineCommand {
     }
 
     public static void main(String[] args) {
+        if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD")) && !wereGivenInUtf8()) {
+            System.err.println(
+                    "tideline: an argument is not UTF-8, or this machine has no UTF-8 locale. Nothing was done.");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         System.exit(commandLine(args).execute(args));
+    }
+
+    /** The JVM puts U+FFFD for every byte of an argument that it cannot decode, which would make two ids one. */
+    private static boolean wereGivenInUtf8() {
+        try {
+            Files.readString(Path.of("/proc/self/cmdline"));
+            return "UTF-8".equals(System.getProperty("sun.jnu.encoding"));
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Has only the command that the arguments name, if they name one: setting up all of them slows every start. */

@@ -28,12 +28,15 @@ public final class ChangeFeed implements AutoCloseable {
     /** Some writes are not in the log (it was cut, or a snapshot came instead): read the records again. */
     public record Reset(String reason) implements Event {}
 
-    private record Message(String kind, String data) {}
+    private record Message(String id, String kind, String data) {}
 
     private final Http http;
     private volatile Download lines;
     private volatile boolean closed;
     private @Nullable String cursor;
+
+    /** A message that could not be decoded stays here, so that a caller who goes on does not skip it. */
+    private Optional<Message> unread = Optional.empty();
 
     private ChangeFeed(Http http, @Nullable String cursor) {
         this.http = http;
@@ -45,7 +48,9 @@ public final class ChangeFeed implements AutoCloseable {
         var feed = new ChangeFeed(http, cursor);
         if (cursor == null) {
             // The opening message fixes "now". Without it, a cut before the first change would lose writes.
-            feed.readMessage();
+            feed.cursor = feed.readMessage()
+                    .orElseThrow(() -> http.noAnswer("the feed ended before it began"))
+                    .id();
         }
         return feed;
     }
@@ -53,8 +58,10 @@ public final class ChangeFeed implements AutoCloseable {
     /** Waits for the next event. Empty once the feed is closed. */
     public Optional<Event> next() {
         while (isOpen()) {
-            Optional<Message> message = readOrRedial();
-            Optional<Event> event = message.flatMap(ChangeFeed::decode);
+            unread = unread.or(this::readOrRedial);
+            Optional<Event> event = unread.flatMap(ChangeFeed::decode);
+            unread.ifPresent(message -> cursor = message.id());
+            unread = Optional.empty();
             if (event.isPresent()) {
                 return event;
             }
@@ -114,7 +121,7 @@ public final class ChangeFeed implements AutoCloseable {
         return http.stream(Target.of("changes"), Wait.NONE, cursor);
     }
 
-    /** Reads one server-sent event. The cursor moves only once all of it has arrived. */
+    /** Reads one server-sent event. It is empty unless all of it has arrived. */
     private Optional<Message> readMessage() {
         String id = null;
         String kind = "";
@@ -129,8 +136,7 @@ public final class ChangeFeed implements AutoCloseable {
             } else if (line.startsWith("data:")) {
                 data.append(value);
             } else if (line.isEmpty() && id != null) {
-                cursor = id;
-                return Optional.of(new Message(kind, data.toString()));
+                return Optional.of(new Message(id, kind, data.toString()));
             }
         }
         return Optional.empty();

@@ -12,6 +12,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -46,6 +47,7 @@ final class Http implements AutoCloseable {
     /** Further calls wait for a connection. */
     private static final int MOST_CONNECTIONS = 256;
 
+    private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
     private static final ContentType NDJSON = ContentType.create("application/x-ndjson", UTF_8);
 
     private final Endpoint endpoint;
@@ -77,13 +79,13 @@ final class Http implements AutoCloseable {
 
     Answer post(Target target, Wait wait, String ndjson) {
         var request = request("POST", target, wait);
-        request.setEntity(new StringEntity(ndjson, NDJSON));
+        request.setEntity(new StringEntity(encodable(ndjson), NDJSON));
         return exchange(request);
     }
 
     Answer send(String method, Target target, Wait wait, Json body) {
         var request = request(method, target, wait);
-        request.setEntity(new StringEntity(body.toString(), ContentType.APPLICATION_JSON));
+        request.setEntity(new StringEntity(encodable(body.toString()), ContentType.APPLICATION_JSON));
         return exchange(request);
     }
 
@@ -101,6 +103,19 @@ final class Http implements AutoCloseable {
             return new Download(open(request).getEntity().getContent(), endpoint, request);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
+        }
+    }
+
+    NoAnswer noAnswer(String reason) {
+        return new NoAnswer(endpoint, new IOException(reason));
+    }
+
+    /** Reads the answer to a write, which may have been saved even if this fails. */
+    <T> T receipt(Answer answer, Class<T> type) {
+        try {
+            return Json.read(answer.body(), type);
+        } catch (IllegalArgumentException _) {
+            throw noAnswer("something other than a replica answered, or the answer was cut short");
         }
     }
 
@@ -123,6 +138,13 @@ final class Http implements AutoCloseable {
         return request;
     }
 
+    /** UTF-8 would turn half of a surrogate pair into a question mark, and so one id into another. */
+    private static String encodable(String json) {
+        return HALF_A_PAIR
+                .matcher(json)
+                .replaceAll(half -> "\\\\u%04X".formatted((int) half.group().charAt(0)));
+    }
+
     private static Duration patienceFor(Target target) {
         return target.path().startsWith("/v1/query") || target.path().equals("/v1/conflicts")
                 ? SCAN_PATIENCE
@@ -142,7 +164,11 @@ final class Http implements AutoCloseable {
     private ClassicHttpResponse open(HttpUriRequestBase request) throws IOException {
         ClassicHttpResponse response = client.executeOpen(null, request, null);
         if (response.getCode() != 200 && response.getCode() != 202) {
-            throw refusal(response.getCode(), readAndClose(response));
+            String problem = readAndClose(response);
+            // A proxy may have passed a write on before it failed, and its 404 says nothing of any record.
+            throw response.containsHeader("Tideline-State")
+                    ? refusal(response.getCode(), problem)
+                    : noAnswer("something other than a replica answered, with HTTP " + response.getCode());
         }
         return response;
     }
@@ -160,7 +186,7 @@ final class Http implements AutoCloseable {
             return new Refused(
                     status, Json.read(problem, JsonNode.class).path("detail").asText(fallback));
         } catch (IllegalArgumentException _) {
-            return new Refused(status, fallback + ", and not from a replica");
+            return new Refused(status, fallback);
         }
     }
 

@@ -7,9 +7,12 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -19,6 +22,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,11 @@ public final class Json {
     private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .enable(StreamReadFeature.INCLUDE_SOURCE_IN_LOCATION)
                     .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+                    // A replica takes any JSON, so nothing here may refuse it: not its depth, nor names that collide.
+                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                    .streamWriteConstraints(StreamWriteConstraints.builder()
+                            .maxNestingDepth(Integer.MAX_VALUE)
+                            .build())
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNumberLength(Integer.MAX_VALUE)
                             .maxNameLength(Integer.MAX_VALUE)
@@ -43,6 +52,8 @@ public final class Json {
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .findAndAddModules()
             .build();
+
+    private static final int MAX_INDENTED_DEPTH = 64;
 
     private final String text;
 
@@ -63,14 +74,31 @@ public final class Json {
         return type == Json.class ? type.cast(this) : read(text, type);
     }
 
-    /** The members of an object, in order. */
+    /** The members of an object, in order. One that names a member twice is refused, as a record that does is. */
     public Map<String, Json> members() {
-        return unchecked(() -> MAPPER.readerForMapOf(Json.class).readValue(text));
+        return unchecked(() -> {
+            try (JsonParser parser = MAPPER.createParser(text)) {
+                if (parser.nextToken() != JsonToken.START_OBJECT) {
+                    throw new JsonParseException(parser, "it is not an object");
+                }
+                Map<String, Json> members = new LinkedHashMap<>();
+                while (parser.nextFieldName() instanceof String name) {
+                    parser.nextToken();
+                    if (members.put(name, new Json(copyValue(parser, MAPPER.writer()))) != null) {
+                        throw new JsonParseException(parser, "it has \"" + name + "\" twice");
+                    }
+                }
+                return members;
+            }
+        });
     }
 
-    /** The same value over several lines, for people. */
+    /** The same value over several lines, for people, unless it is so deep that it would be nearly all spaces. */
     public String indented() {
         return unchecked(() -> {
+            if (isDeeperThan(MAX_INDENTED_DEPTH)) {
+                return text;
+            }
             try (JsonParser parser = MAPPER.createParser(text)) {
                 parser.nextToken();
                 return copyValue(parser, MAPPER.writerWithDefaultPrettyPrinter());
@@ -99,6 +127,17 @@ public final class Json {
         return unchecked(() -> MAPPER.readerFor(type)
                 .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readValue(text));
+    }
+
+    private boolean isDeeperThan(int depth) throws IOException {
+        try (JsonParser parser = MAPPER.createParser(text)) {
+            while (parser.nextToken() != null) {
+                if (parser.getParsingContext().getNestingDepth() > depth) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private interface Conversion<T> {

@@ -131,9 +131,9 @@ public final class Records<T> {
                 Json.of(now.body()).members().get(field));
     }
 
-    private static Tag tagOf(Http.Answer answer) {
+    private Tag tagOf(Http.Answer answer) {
         record Written(Tag tag) {}
-        return Json.read(answer.body(), Written.class).tag();
+        return reads.http().receipt(answer, Written.class).tag();
     }
 
     private Optional<Tag> attempt(Edit conditional) {

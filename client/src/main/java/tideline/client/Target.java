@@ -30,6 +30,9 @@ record Target(String path, String query) {
 
     // Dots too, or a proxy would take the id ".." for the parent folder.
     private static String encode(String text) {
+        if (!UTF_8.newEncoder().canEncode(text)) {
+            throw new IllegalArgumentException("'" + text + "' holds half of a surrogate pair");
+        }
         return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
     }
 }

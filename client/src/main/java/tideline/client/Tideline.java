@@ -2,6 +2,7 @@ package tideline.client;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
 import java.time.Duration;
@@ -21,7 +22,7 @@ public final class Tideline implements AutoCloseable {
     /** The same on replicas that hold the same data. */
     public record Digest(String digest, long records) {}
 
-    private record Tags(List<Tag> tags) {}
+    private record Tags(@JsonProperty(required = true) List<Tag> tags) {}
 
     private final Http http;
     private final Reads reads;
@@ -131,7 +132,7 @@ public final class Tideline implements AutoCloseable {
     private Saved save(List<Edit> batch, Wait wait) {
         String lines = batch.stream().map(edit -> Json.of(edit).toString()).collect(joining("\n", "", "\n"));
         var answer = http.post(Target.of("batch"), wait, lines);
-        List<Tag> tags = Json.read(answer.body(), Tags.class).tags();
+        List<Tag> tags = http.receipt(answer, Tags.class).tags();
         return new Saved(tags, wait.condition() != null && answer.status() == 200);
     }
 }

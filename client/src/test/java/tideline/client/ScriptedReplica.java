@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedReplica implements AutoCloseable {
     record Request(String target, @Nullable String lastEventId, String body) {}
 
-    private record Answer(int status, String body, boolean cutShort) {}
+    private record Answer(int status, String body, boolean cutShort, boolean isProxys) {}
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
     final Tideline client;
@@ -32,11 +32,15 @@ final class ScriptedReplica implements AutoCloseable {
     }
 
     void answers(int status, String body) {
-        answers.add(new Answer(status, body, false));
+        answers.add(new Answer(status, body, false, false));
+    }
+
+    void aProxyAnswers(int status) {
+        answers.add(new Answer(status, "<html/>", false, true));
     }
 
     void diesAfterSending(String body) {
-        answers.add(new Answer(200, body, true));
+        answers.add(new Answer(200, body, true, false));
     }
 
     private void serve(HttpExchange exchange) throws IOException {
@@ -46,6 +50,9 @@ final class ScriptedReplica implements AutoCloseable {
                 new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
         Answer answer = answers.remove();
         exchange.getResponseHeaders().set("ETag", "e" + requests.size());
+        if (!answer.isProxys()) {
+            exchange.getResponseHeaders().set("Tideline-State", "current");
+        }
         exchange.sendResponseHeaders(answer.status(), 0);
         exchange.getResponseBody().write(answer.body().getBytes(UTF_8));
         exchange.getResponseBody().flush();

@@ -1,5 +1,6 @@
 package tideline.client;
 
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,6 +121,53 @@ class TidelineTest {
 
         assertThrows(NoAnswer.class, () -> defects.delete("D1"));
         assertEquals(1, replica.requests.size());
+    }
+
+    @Test
+    void aProxysAnswerSaysNothingOfAWriteOrARecord() {
+        for (int status : List.of(200, 502, 504)) {
+            replica.aProxyAnswers(status);
+            assertThrows(NoAnswer.class, () -> defects.delete("D1"));
+        }
+        replica.aProxyAnswers(404);
+        assertThrows(NoAnswer.class, () -> defects.get("D1"));
+    }
+
+    @Test
+    void halfASurrogatePairDoesNotNameAnotherRecord() {
+        replica.answers(400, "{}");
+
+        assertThrows(Refused.class, () -> defects.delete("D\uD800"));
+        assertTrue(replica.requests.getLast().body().contains("\"D\\uD800\""));
+        assertThrows(IllegalArgumentException.class, () -> defects.get("D\uD800"));
+    }
+
+    @Test
+    void anyValueThatAReplicaTakesCanBeReadAndPrinted() {
+        // "Ab" and "BA" have one hash in Jackson, and so have all names that are made of them.
+        String colliding = IntStream.range(1 << 12, 1 << 13)
+                .mapToObj(n -> Integer.toBinaryString(n).replace("0", "Ab").replace("1", "BA"))
+                .collect(joining("\":0,\"", "{\"", "\":0}"));
+        for (String value : List.of("{\"a\":".repeat(100_000) + "0" + "}".repeat(100_000), colliding)) {
+            replica.answers(200, record("D1").replace("\"body\":{}", "\"body\":" + value));
+
+            Stored<Json> read = replica.client.export().toList().getFirst();
+
+            assertTrue(Json.of(read).toString().contains(value));
+            assertTrue(read.body().indented().length() < 2 * value.length());
+            assertEquals(read.body(), Json.of(read.body().members()));
+        }
+    }
+
+    @Test
+    void theFeedDoesNotPassOverAChangeThatItCannotRead() {
+        replica.answers(200, change(1).replace("delete", "unheard-of") + change(2));
+
+        try (ChangeFeed feed = replica.client.changes("0")) {
+            assertThrows(IllegalArgumentException.class, feed::next);
+            assertThrows(IllegalArgumentException.class, feed::next);
+            assertEquals("0", feed.cursor());
+        }
     }
 
     @Test

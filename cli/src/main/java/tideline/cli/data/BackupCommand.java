@@ -1,16 +1,14 @@
 package tideline.cli.data;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tideline.base.disk.FileDisk;
 import tideline.client.Tideline;
 import tideline.server.backup.BackupReader;
 
@@ -28,12 +26,16 @@ public final class BackupCommand extends DataCommand {
     private record Result(String replica, String state, String file, long bytes) {}
 
     @Override
+    boolean onlyReads() {
+        return true;
+    }
+
+    @Override
     ExitCode run(Tideline replica) throws IOException {
         String state = replica.status().path("state").asText();
         try (var output = new OutputFile(file, overwrite)) {
-            String name = download(partial.applyTo(replica), output.partial());
+            String name = download(partial.applyTo(replica), output.stream());
             output.finish();
-            new FileDisk(Objects.requireNonNull(file.toAbsolutePath().getParent())).syncFolder();
             long bytes = Files.size(file);
             print(
                     new Result(name, state, file.toString(), bytes),
@@ -43,16 +45,14 @@ public final class BackupCommand extends DataCommand {
     }
 
     /** Returns the replica's name. */
-    private static String download(Tideline replica, Path to) throws IOException {
-        try (var copy = new FileOutputStream(to.toFile());
-                InputStream body = replica.backup();
+    private static String download(Tideline replica, OutputStream copy) throws IOException {
+        try (InputStream body = replica.backup();
                 var progress = ProgressMeter.ofBytes("saving", ProgressMeter.UNKNOWN)) {
             var backup = new BackupReader(body, bytes -> {
                 copy.write(bytes);
                 progress.advance(bytes.length);
             });
             backup.readToEnd();
-            copy.getFD().sync();
             return backup.header().replica();
         }
     }

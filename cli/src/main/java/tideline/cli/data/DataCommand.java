@@ -31,7 +31,7 @@ import tideline.client.TidelineException.Refused;
             "2:Bad arguments or input.",
             "3:No such record.",
             "4:What was waited for has not happened yet. A write is saved all the same.",
-            "5:The replica did not answer. A write may or may not be saved.",
+            "5:The replica did not answer, or failed. A write may or may not be saved.",
             "6:The record was not as --if-match or --if-none-match asked. Nothing was saved."
         })
 abstract class DataCommand implements Callable<Integer> {
@@ -46,6 +46,10 @@ abstract class DataCommand implements Callable<Integer> {
 
     abstract ExitCode run(Tideline replica) throws IOException, InterruptedException;
 
+    boolean onlyReads() {
+        return false;
+    }
+
     @Override
     public final Integer call() throws InterruptedException {
         return attempt().code;
@@ -56,7 +60,7 @@ abstract class DataCommand implements Callable<Integer> {
                 Closeable _ = out::flush) {
             return run(client);
         } catch (Refused e) {
-            return fail(ExitCode.ofRefusal(e.status()), e.getMessage());
+            return fail(ExitCode.ofRefusal(e.status(), !onlyReads()), e.getMessage());
         } catch (NoAnswer e) {
             return fail(ExitCode.NO_ANSWER, e.getMessage());
         } catch (IllegalArgumentException e) {
@@ -70,8 +74,21 @@ abstract class DataCommand implements Callable<Integer> {
 
     /** Prints one result, as JSON or for a person. */
     final void print(Object value, String forPeople) throws IOException {
-        out.write(json ? Json.of(value).toString() : HumanText.harmless(forPeople));
-        out.write('\n');
+        out.write(lineOf(value, forPeople));
+    }
+
+    /** For a write that is saved. A failure to print must not fail the command, or a script would write it again. */
+    final void printSaved(Object value, String forPeople) {
+        try {
+            new FileOutputStream(FileDescriptor.out)
+                    .write(lineOf(value, forPeople).getBytes(UTF_8));
+        } catch (IOException e) {
+            System.err.println("tideline: saved, but cannot print so: " + e.getMessage());
+        }
+    }
+
+    private String lineOf(Object value, String forPeople) {
+        return (json ? Json.of(value).toString() : HumanText.harmless(forPeople)) + "\n";
     }
 
     static ExitCode fail(ExitCode exit, @Nullable Object reason) {

@@ -16,11 +16,13 @@ enum ExitCode {
         this.code = code;
     }
 
-    static ExitCode ofRefusal(int httpStatus) {
+    /** Of a write, {@link #NOT_YET} says that it is saved, and {@link #FAILED} that it is not. */
+    static ExitCode ofRefusal(int httpStatus, boolean isWrite) {
         return switch (httpStatus) {
             case 400, 413 -> BAD_USAGE;
             case 412 -> PRECONDITION_FAILED;
-            case 503 -> NOT_YET;
+            case 500 -> isWrite ? NO_ANSWER : FAILED;
+            case 503 -> isWrite ? FAILED : NOT_YET;
             default -> FAILED;
         };
     }

@@ -1,8 +1,11 @@
 package tideline.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ public final class ExportCommand extends ReadCommand {
     @Parameters(
             arity = "0..1",
             paramLabel = "FILE",
-            description = "Appears only once the export is whole. Default: standard output.")
+            description = "Appears only once the export is whole and on disk. Default: standard output.")
     private @Nullable Path file;
 
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")
@@ -30,10 +33,9 @@ public final class ExportCommand extends ReadCommand {
             return ExitCode.DONE;
         }
         try (var output = new OutputFile(file, overwrite)) {
-            long records;
-            try (Writer lines = Files.newBufferedWriter(output.partial())) {
-                records = copy(replica, lines);
-            }
+            var lines = new BufferedWriter(new OutputStreamWriter(output.stream(), UTF_8));
+            long records = copy(replica, lines);
+            lines.flush();
             output.finish();
             print(Map.of("records", records), "exported " + HumanText.count(records) + " records to " + file);
             return ExitCode.DONE;

@@ -1,9 +1,7 @@
 package tideline.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -20,7 +18,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.client.Edit;
 import tideline.client.Json;
-import tideline.client.Tag;
 import tideline.client.Tideline;
 import tideline.client.TidelineException;
 
@@ -36,19 +33,6 @@ public final class ImportCommand extends DataCommand {
     private static final int USUAL_BATCH_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 16 << 20;
     private static final int BATCH_LINES = 5000;
-    private static final String INDEXES = "tideline-indexes";
-
-    /** A batch line, or an export's, which has no operation and may have conflicts. */
-    private record Line(
-            Edit.@Nullable Op op,
-            @Nullable String collection,
-            @Nullable String id,
-            @Nullable Json body,
-            Edit.@Nullable Merge merge,
-            @Nullable List<Tag> resolves,
-            @JsonProperty("if_match") @Nullable String ifMatch,
-            @JsonProperty("if_none_match") @Nullable String ifNoneMatch,
-            @Nullable Map<String, Json> conflicts) {}
 
     @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
     private @Nullable Path file;
@@ -82,13 +66,21 @@ public final class ImportCommand extends DataCommand {
             save(replica, linesRead);
         } catch (IOException | RuntimeException e) {
             System.err.printf("tideline: the first %1$d lines are saved; --skip %1$d goes on from there%n", linesSaved);
+            if (isInDoubt(e)) {
+                System.err.printf("tideline: lines %d to %d may have been saved too%n", linesSaved + 1, linesRead);
+            }
             throw e;
         }
         if (withConflicts > 0) {
             System.err.printf("tideline: %d records had conflicts; only their bodies were imported%n", withConflicts);
         }
-        print(Map.of("writes", writes), "imported " + HumanText.count(writes) + " writes");
+        printSaved(Map.of("writes", writes), "imported " + HumanText.count(writes) + " writes");
         return ExitCode.DONE;
+    }
+
+    private static boolean isInDoubt(Exception failure) {
+        return failure instanceof TidelineException.NoAnswer
+                || (failure instanceof TidelineException.Refused refused && refused.status() == 500);
     }
 
     private BufferedReader open() throws IOException {
@@ -98,27 +90,16 @@ public final class ImportCommand extends DataCommand {
     }
 
     private void add(String text, Tideline replica) {
-        Line line = parse(text);
-        if (line == null || line.collection() == null || line.id() == null) {
-            throw new IllegalArgumentException("line " + linesRead + " needs a \"collection\" and an \"id\"");
-        }
-        if (line.collection().equals(INDEXES)) {
+        ImportLine line = parse(text);
+        Edit edit = line.edit();
+        if (edit.collection().equals(ImportLine.INDEXES)) {
             save(replica, linesRead - 1);
-            defineIndex(line.id(), line.body(), replica);
+            defineIndex(edit.id(), edit.body(), replica);
             return;
         }
-        if (line.conflicts() != null && !line.conflicts().isEmpty()) {
+        if (line.hasConflicts()) {
             withConflicts++;
         }
-        Edit edit = new Edit(
-                requireNonNullElse(line.op(), Edit.Op.PUT),
-                line.collection(),
-                line.id(),
-                line.body(),
-                requireNonNullElse(line.merge(), Edit.Merge.KEEP),
-                requireNonNullElse(line.resolves(), List.of()),
-                line.ifMatch(),
-                line.ifNoneMatch());
         List<Edit> parts = edit.split();
         long[] partBytes = parts.stream().mapToLong(ImportCommand::lineBytes).toArray();
         // Before the first part, so that a record is saved at one instant if any batch can hold it.
@@ -158,9 +139,9 @@ public final class ImportCommand extends DataCommand {
         return Json.of(edit).toString().getBytes(UTF_8).length + 1L;
     }
 
-    private @Nullable Line parse(String text) {
+    private ImportLine parse(String text) {
         try {
-            return Json.read(text, Line.class);
+            return ImportLine.parse(text);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("line " + linesRead + ": " + e.getMessage(), e);
         }

@@ -22,8 +22,8 @@ public final class IndexCommand {
         @Parameters(index = "1", paramLabel = "NAME")
         String name = "";
 
-        final ExitCode saved(Tag tag) throws IOException {
-            print(Map.of("tag", tag), tag.text());
+        final ExitCode saved(Tag tag) {
+            printSaved(Map.of("tag", tag), tag.text());
             return ExitCode.DONE;
         }
     }

@@ -29,6 +29,11 @@ abstract class ReadCommand extends DataCommand {
     abstract ExitCode read(Tideline replica) throws IOException;
 
     @Override
+    final boolean onlyReads() {
+        return true;
+    }
+
+    @Override
     final ExitCode run(Tideline connected) throws IOException {
         Tideline replica = partial.applyTo(connected);
         return read(

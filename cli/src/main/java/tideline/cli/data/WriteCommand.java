@@ -62,7 +62,7 @@ public abstract sealed class WriteCommand extends DataCommand {
                 .merging(merge)
                 .resolving(resolves.stream().map(Tag::new).toList()));
         Saved saved = waitFor == WaitFor.PEER ? replica.writeThrough(batch, timeout) : replica.write(batch);
-        print(Map.of("tag", saved.last()), saved.last().text());
+        printSaved(Map.of("tag", saved.last()), saved.last().text());
         return waitFor == WaitFor.PEER && !saved.onPeer()
                 ? fail(ExitCode.NOT_YET, "saved here, but no peer has it yet; it is sent as soon as one can be reached")
                 : ExitCode.DONE;

@@ -85,6 +85,13 @@ class OperatorIT {
     }
 
     @Test
+    void aWriteThatMustWaitIsNotReportedAsSaved() throws Exception {
+        configure(serve());
+
+        assertTrue(run(1, "put", "defects", "D1", "{}", "--if-none-match").contains("restoring"));
+    }
+
+    @Test
     void aTunnelIsNoCauseForAWarningButAPeerWithoutTlsIs() throws Exception {
         try (var depot = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             serve("--peer=127.0.0.1:1,127.0.0.1:" + depot.getLocalPort());

@@ -14,10 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tideline.cli.TidelineCommand;
 import tideline.client.Edit;
 import tideline.client.Endpoint;
@@ -25,6 +29,7 @@ import tideline.client.Json;
 import tideline.client.Query;
 import tideline.client.Range;
 import tideline.client.Records;
+import tideline.client.Stored;
 import tideline.client.Tideline;
 import tideline.client.TidelineException;
 import tideline.lab.fleet.Ports;
@@ -140,6 +145,55 @@ class CommandLineIT {
         assertEquals(
                 1,
                 command("export").redirectOutput(new File("/dev/full")).start().waitFor());
+    }
+
+    @Test
+    void aWriteIsReportedAsSavedThoughItsTagCannotBePrinted() throws Exception {
+        var put = command("put", "assets", "A4", "{}").redirectOutput(new File("/dev/full"));
+
+        assertEquals(0, put.start().waitFor());
+    }
+
+    @Test
+    void anExportIsOnDiskBeforeItTakesItsName() throws Exception {
+        Path file = folder.resolve("nightly");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            assertEquals(0, exitCode(GuardedDepot.READ_TOKEN, "export", file.toString()));
+            recording.dump(folder.resolve("forces.jfr"));
+        }
+
+        assertTrue(RecordingFile.readAllEvents(folder.resolve("forces.jfr")).stream()
+                .anyMatch(force -> String.valueOf(force.getString("path")).matches(".*/nightly.*partial")));
+    }
+
+    @Test
+    void argumentsAreSavedAsGivenOrNotAtAllWhateverTheLocale() throws Exception {
+        var inMissingLocale = command("put", "bridges", "Brücke-Ä", "{}");
+        inMissingLocale.environment().put("LC_ALL", "xx_XX.UTF-8");
+        assertEquals(0, inMissingLocale.start().waitFor());
+        assertEquals(
+                2, tideline("put", "bridges", "Br'$(printf '\\374')'cke", "{}").exitCode());
+        assertEquals(0, tideline("put", "bridges", "\uFFFD", "{}").exitCode());
+
+        assertEquals(
+                List.of("Brücke-Ä", "\uFFFD"),
+                client.records("bridges", Json.class)
+                        .scan(Range.ALL)
+                        .map(Stored::id)
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\"if-match\":\"x\"", "\"Op\":\"patch\"", "\"op\":0", "\"if_match\":\"x\",\"if_match\":null"})
+    void anImportRefusesALineThatItDoesNotUnderstand(String member) throws Exception {
+        String line = "{\"collection\":\"misspelt\",\"id\":\"1\",\"body\":{}," + member + "}";
+        Path file = Files.writeString(folder.resolve("misspelt.ndjson"), line);
+
+        assertEquals(2, exitCode(GuardedDepot.WRITE_TOKEN, "import", file.toString()));
+        assertTrue(client.records("misspelt", Json.class).get("1").isEmpty());
     }
 
     @Test

@@ -3,9 +3,11 @@ package tideline.server.http;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -58,6 +60,7 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
     private ChannelFuture sent;
     private volatile long deadlineNanos;
     private volatile long servingSinceNanos = NOT_SERVING;
+    private volatile boolean isUnfinished;
     private volatile boolean inputEnded;
     private volatile long inputEndedAtNanos;
 
@@ -155,6 +158,42 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
         }
         sentBefore = sent;
         sent = channel.writeAndFlush(message);
+        if (message instanceof LastHttpContent && isUnfinished) {
+            sent.addListener(written -> setUnfinished(!written.isSuccess()));
+        }
+    }
+
+    /**
+     * For an answer whose end is marked only by the end of the connection. Until its last byte is written, any close is
+     * a reset, even if the process is killed. Otherwise a part of it would pass for the whole.
+     */
+    void resetUnlessFinished() {
+        setUnfinished(true);
+    }
+
+    /** Closes without a last word from TLS, which would wait for the client, and would vouch for an unfinished answer. */
+    void abort() {
+        if (channel.pipeline().firstContext() instanceof ChannelHandlerContext first) {
+            first.close();
+        }
+    }
+
+    /** Closes in order, unless that would end an answer that is not whole. */
+    void close() {
+        if (isUnfinished) {
+            abort();
+        } else {
+            channel.close();
+        }
+    }
+
+    private void setUnfinished(boolean unfinished) {
+        isUnfinished = unfinished;
+        try {
+            channel.config().setOption(ChannelOption.SO_LINGER, unfinished ? 0 : -1);
+        } catch (ChannelException _) {
+            // It is closed already.
+        }
     }
 
     @Override
@@ -187,6 +226,6 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        context.close();
+        close();
     }
 }

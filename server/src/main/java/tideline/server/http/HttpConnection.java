@@ -2,7 +2,6 @@ package tideline.server.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -66,12 +65,15 @@ final class HttpConnection implements Runnable {
 
     /** Closes once what was written has gone out, or the client has had long enough to read it. */
     void hangUp() {
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> wire.close());
         if (channel.isOpen()) {
-            Runnable close = channel::close;
-            var timer = channel.eventLoop().schedule(close, LINGER.toMillis(), TimeUnit.MILLISECONDS);
+            var timer = channel.eventLoop().schedule(this::abort, LINGER.toMillis(), TimeUnit.MILLISECONDS);
             channel.closeFuture().addListener(_ -> timer.cancel(false));
         }
+    }
+
+    void abort() {
+        wire.abort();
     }
 
     private boolean serveNext() throws IOException {

@@ -67,7 +67,7 @@ public final class HttpService {
                     .filter(connection -> connection.idleSinceNanos() != HttpConnection.BUSY)
                     .forEach(HttpConnection::hangUp);
         } while (!threads.awaitTermination(20, TimeUnit.MILLISECONDS) && System.nanoTime() - deadline < 0);
-        connections.keySet().forEach(Channel::close);
+        connections.values().forEach(HttpConnection::abort);
     }
 
     /** Whether every handler has returned since {@link #drain}, so that what they use can be closed. */

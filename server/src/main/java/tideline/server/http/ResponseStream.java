@@ -60,6 +60,7 @@ final class ResponseStream extends OutputStream {
                 response.headers().set("Transfer-Encoding", HttpHeaderValues.CHUNKED);
             } else {
                 response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+                wire.resetUnlessFinished();
             }
             wire.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status(), response.headers()));
         }

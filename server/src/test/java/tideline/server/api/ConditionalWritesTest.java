@@ -78,6 +78,20 @@ class ConditionalWritesTest {
     }
 
     @Test
+    void aRequestThatComesAgainWithItsKeyIsSavedOnceAndDoesNotFailItsOwnCondition() throws Exception {
+        String path = "/v1/records/c/resent";
+        String[] headers = {"If-None-Match", "*", "Idempotency-Key", "k1"};
+        String tag = depot.call("PUT", path, "{\"n\":1}", headers).tag();
+
+        assertEquals(tag, depot.call("PUT", path, "{\"n\":1}", headers).tag());
+        Answer another = depot.call("PUT", path, "{\"n\":2}", headers).expect(412);
+        assertTrue(Long.parseLong(another.header("Tideline-Keys-Kept-Millis")) >= 0);
+        depot.call("PUT", path, "{\"n\":1}", "If-None-Match", "*", "Idempotency-Key", "k2")
+                .expect(412);
+        assertEquals(tag, depot.get(path).tag());
+    }
+
+    @Test
     void eachLineOfABatchSeesThoseBeforeItAndOneFailureFailsThemAll() throws Exception {
         depot.put("/v1/records/c/old", "{}").expect(200);
         String unchanged = "\"if_match\":" + TestServer.JSON.writeValueAsString(etag("/v1/records/c/old"));

@@ -3,6 +3,7 @@ package tideline.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,9 @@ class HttpServiceTest implements Handler {
             out.write(("<" + path + " " + length + ">").getBytes(ISO_8859_1));
             if (path.equals("endless")) {
                 streamEndlessly(request, out);
+            }
+            if (path.equals("long")) {
+                out.write(new byte[1 << 22]);
             }
             if (path.equals("overflowing")) {
                 throw new StackOverflowError();
@@ -126,6 +131,16 @@ class HttpServiceTest implements Handler {
         String answer = finish(send(put("failing", 0, 0)));
         assertTrue(answer.contains("<failing 0>"), answer);
         assertFalse(answer.endsWith("0\r\n\r\n"), answer);
+    }
+
+    @Test
+    void withoutChunksAStreamThatFailsEndsInAResetAndOneThatIsWholeDoesNot() throws Exception {
+        assertThrows(SocketException.class, () -> finish(send("GET /failing HTTP/1.0\r\n\r\n")));
+        assertEquals(
+                1 << 22,
+                finish(send("GET /long HTTP/1.0\r\n\r\n"))
+                        .split("<long 0>", -1)[1]
+                        .length());
     }
 
     @Test

@@ -3,6 +3,7 @@ package tideline.server.api.auth;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import tideline.server.api.json.StateHeader;
+import tideline.server.api.records.RepeatedWrites;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
@@ -15,6 +16,9 @@ import tideline.server.http.Response;
 public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handler {
     /** Chromium remembers a preflight for no longer. */
     private static final String PREFLIGHT_SECONDS = "7200";
+
+    private static final String EXPOSED_HEADERS =
+            String.join(", ", "ETag", "Retry-After", StateHeader.NAME, RepeatedWrites.KEPT_HEADER);
 
     @Override
     public Response handle(Request request) throws IOException {
@@ -55,7 +59,7 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
         String origin = asked.get("Origin");
         if (allowed.contains(origin)) {
             response.header("Access-Control-Allow-Origin", origin)
-                    .header("Access-Control-Expose-Headers", "ETag, Retry-After, " + StateHeader.NAME);
+                    .header("Access-Control-Expose-Headers", EXPOSED_HEADERS);
         }
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import tideline.base.budget.Limit;
+import tideline.base.disk.DiskFullException;
 import tideline.query.FieldPath;
 import tideline.query.index.IndexDefinition;
 import tideline.query.index.IndexStatus;
@@ -16,6 +17,7 @@ import tideline.server.api.call.Call;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.records.RecordWrites;
 import tideline.server.http.Response;
+import tideline.store.api.StoreDamagedException;
 
 /** The calls that define, drop and list indexes. A definition is a record, so the first two are writes. */
 public record IndexCalls(QueryEngine engine, RecordWrites writes) {
@@ -58,7 +60,11 @@ public record IndexCalls(QueryEngine engine, RecordWrites writes) {
 
     private Response save(Edit edit, Call call) throws IOException {
         Response response = writes.one(edit, call);
-        engine.refreshIndexes();
+        try {
+            engine.refreshIndexes();
+        } catch (StoreDamagedException | DiskFullException _) {
+            // The definition is saved, and a refusal would say that it was not. The next read meets the same fault.
+        }
         return response;
     }
 

@@ -27,6 +27,9 @@ final class LiveQuery {
     /** A busy store is always changing, so a query rests this many times as long as it ran. */
     private static final int REST_RATIO = 4;
 
+    /** A run may have spent its time waiting or paused. Long queries take turns anyway, and need no long rest. */
+    private static final long MAX_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     interface Run {
         void answerTo(QueryCalls.Receiver receiver) throws IOException;
     }
@@ -57,8 +60,12 @@ final class LiveQuery {
                 sentHash = writtenHash;
                 flush();
             }
-            awaitChange(before, endNanos + REST_RATIO * (endNanos - startNanos));
+            awaitChange(before, endNanos + restNanos(endNanos - startNanos));
         }
+    }
+
+    static long restNanos(long runNanos) {
+        return Math.min(REST_RATIO * runNanos, MAX_REST_NANOS);
     }
 
     /** Its client will ask again, and be told why it ended. */

@@ -33,6 +33,7 @@ public final class RecordWrites {
     private final PreconditionCost preconditions;
     private final PutsWhileRestoring ownPuts;
     private final Metrics metrics;
+    private final RepeatedWrites repeats = new RepeatedWrites();
 
     public RecordWrites(
             BlockingReplica replica, PreconditionCost preconditions, PutsWhileRestoring ownPuts, Metrics metrics) {
@@ -104,6 +105,10 @@ public final class RecordWrites {
         if (edits.isEmpty()) {
             return List.of();
         }
+        return repeats.saveOnce(call.request().header(RepeatedWrites.KEY_HEADER), edits, () -> commit(edits, call));
+    }
+
+    private List<Tag> commit(List<Edit> edits, Call call) throws IOException {
         preconditions.admit(edits, call.request());
         call.authorisation().require();
         ReplicaState state = replica.state();

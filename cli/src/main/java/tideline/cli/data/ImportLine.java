@@ -1,0 +1,86 @@
+package tideline.cli.data;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.client.Edit;
+import tideline.client.Json;
+import tideline.client.Tag;
+
+/**
+ * A batch line, or a record as an export or {@code --json} prints it, which has no operation. It is read as strictly as
+ * a replica reads a batch, since a condition that is misspelt would otherwise be no condition.
+ */
+record ImportLine(Edit edit, boolean hasConflicts) {
+    static final String INDEXES = "tideline-indexes";
+
+    private static final List<String> OF_A_WRITE =
+            List.of("op", "collection", "id", "body", "merge", "resolves", "if_match", "if_none_match");
+
+    /** These tell of the record that was read, and ask nothing of the new write. */
+    private static final List<String> OF_A_RECORD = List.of("tag", "conflicts", "winners", "written_at_millis", "etag");
+
+    private static final Json NULL = Json.parse("null");
+
+    /** @throws IllegalArgumentException if any of it is not understood */
+    static ImportLine parse(String text) {
+        Map<String, Json> members = Json.parse(text).members();
+        for (String name : members.keySet()) {
+            if (!OF_A_WRITE.contains(name) && !OF_A_RECORD.contains(name)) {
+                throw new IllegalArgumentException("leave out \"" + name + "\": a line may have " + OF_A_WRITE);
+            }
+        }
+        members.values().removeIf(NULL::equals);
+        if (!(string(members, "collection") instanceof String collection)
+                || !(string(members, "id") instanceof String id)) {
+            throw new IllegalArgumentException("it needs a \"collection\" and an \"id\"");
+        }
+        var edit = new Edit(
+                choice(members, "op", Edit.Op.class, Edit.Op.PUT),
+                collection,
+                id,
+                members.get("body"),
+                choice(members, "merge", Edit.Merge.class, Edit.Merge.KEEP),
+                members.get("resolves") instanceof Json tags ? tagsIn(tags) : List.of(),
+                string(members, "if_match"),
+                string(members, "if_none_match"));
+        boolean isPlain = edit.op() == Edit.Op.PUT && edit.ifMatch() == null && edit.ifNoneMatch() == null;
+        if (collection.equals(INDEXES) && !isPlain) {
+            throw new IllegalArgumentException("an index can only be put, and without a condition");
+        }
+        return new ImportLine(
+                edit,
+                members.get("conflicts") instanceof Json all && !all.members().isEmpty());
+    }
+
+    private static List<Tag> tagsIn(Json array) {
+        Tag[] tags = array.as(Tag[].class);
+        if (Arrays.stream(tags).anyMatch(Objects::isNull)) {
+            throw new IllegalArgumentException("give \"resolves\" as an array of tags");
+        }
+        return List.of(tags);
+    }
+
+    /** By its exact name, where Jackson would also take a number for its place in the list. */
+    private static <E extends Enum<E>> E choice(Map<String, Json> members, String name, Class<E> type, E usual) {
+        if (!(members.get(name) instanceof Json given)) {
+            return usual;
+        }
+        for (E each : type.getEnumConstants()) {
+            if (Json.of(each).equals(given)) {
+                return each;
+            }
+        }
+        throw new IllegalArgumentException("\"" + name + "\" must be one of " + Json.of(type.getEnumConstants()));
+    }
+
+    private static @Nullable String string(Map<String, Json> members, String name) {
+        Json value = members.get(name);
+        if (value != null && !value.toString().startsWith("\"")) {
+            throw new IllegalArgumentException("give \"" + name + "\" as a string");
+        }
+        return value == null ? null : value.as(String.class);
+    }
+}
