@@ -30,7 +30,7 @@ These too were settled by arithmetic, and only the winner was built.
 | The root with the least backlog | The first by name | A current train would become `catching-up` because one that had been away for hours sorted first. |
 | Only roots compete | Any train may challenge the fetcher | A follower trails its fetcher by moments, so the two would swap places whenever the backlog halved. |
 | Neighbours may use different depots | One tree for each depot | It needs no check against the depot's maps, but a terminus would fetch everything once for each home depot. |
-| JmDNS | JGroups | We need only addresses, and DNS-SD can be inspected with standard tools. JmDNS asks only when a listener is added, so we add ours again every three seconds. |
+| JmDNS | JGroups | We need only addresses, and DNS-SD can be inspected with standard tools. JmDNS asks only when a listener is added, so we add ours again every three seconds. It was later [replaced](bugs/S4-stranger-multicast-dns-kills-a-train.md). |
 
 ## What the review found
 

@@ -55,7 +55,6 @@ public final class NeighbourDiscovery implements AutoCloseable {
         thread.start();
     }
 
-    /** Does not wait for the goodbyes, which take seconds. */
     @Override
     public void close() {
         thread.interrupt();
@@ -78,7 +77,7 @@ public final class NeighbourDiscovery implements AutoCloseable {
             List<InetAddress> addresses = localAddresses();
             for (InetAddress address : List.copyOf(presences.keySet())) {
                 if (!addresses.contains(address)
-                        || Objects.requireNonNull(presences.get(address)).isSwamped()) {
+                        || !Objects.requireNonNull(presences.get(address)).isOpen()) {
                     Objects.requireNonNull(presences.remove(address)).close();
                 }
             }
@@ -100,8 +99,8 @@ public final class NeighbourDiscovery implements AutoCloseable {
         List<String> found = presences.values().stream()
                 .flatMap(presence -> presence.browse().stream())
                 .distinct()
-                .sorted()
                 .limit(MOST_NEIGHBOURS)
+                .sorted()
                 .toList();
         if (!found.equals(reported)) {
             reported = found;
