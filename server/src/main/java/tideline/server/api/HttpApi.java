@@ -121,7 +121,9 @@ public final class HttpApi implements Handler {
         var authorisation =
                 new Authorisation(tokens, latest -> latest.admit(request, route.access(), route.ticketIn(target)));
         var call = new Call(request, target, authorisation);
-        if (route.access() != PUBLIC) {
+        if (route.access() == PUBLIC) {
+            request.markPublic();
+        } else {
             authorisation.require();
             route.requireKnownParameters(call);
             // So that a wrong value is found out now, and not on the day that the replica is restoring.

@@ -34,6 +34,7 @@ final class HttpConnection implements Runnable {
     private final Handler handler;
     private final BodyBudget budget;
     private volatile long idleSinceNanos = System.nanoTime();
+    private volatile long dispensableSinceNanos = idleSinceNanos;
 
     HttpConnection(Channel channel, Handler handler, BodyBudget budget, HeldPermits permits) {
         this.permits = permits;
@@ -48,6 +49,11 @@ final class HttpConnection implements Runnable {
         return idleSinceNanos;
     }
 
+    /** As {@link #idleSinceNanos}, but an answer that takes no token does not count, since a stranger can leave it unread. */
+    long dispensableSinceNanos() {
+        return dispensableSinceNanos;
+    }
+
     @Override
     public void run() {
         try {
@@ -59,6 +65,7 @@ final class HttpConnection implements Runnable {
             LOG.debug("dropped {}: {}", channel.remoteAddress(), e.toString());
         } finally {
             permits.releaseAll();
+            dispensableSinceNanos = Math.min(dispensableSinceNanos, System.nanoTime());
             hangUp();
         }
     }
@@ -102,6 +109,7 @@ final class HttpConnection implements Runnable {
 
     private boolean serve(HttpRequest head) throws IOException {
         idleSinceNanos = BUSY;
+        dispensableSinceNanos = BUSY;
         var request = new Request(head, wire, budget, permits);
         Response response;
         try {
@@ -110,6 +118,9 @@ final class HttpConnection implements Runnable {
             response = explain(head, e);
         } finally {
             request.releaseBody();
+        }
+        if (request.isPublic() || response.status() >= 400) {
+            dispensableSinceNanos = System.nanoTime();
         }
         boolean isWebSocket = WebSocketBridge.suits(head, response);
         if (isWebSocket) {
@@ -121,6 +132,7 @@ final class HttpConnection implements Runnable {
         boolean keepOpen = answer(head, response, usable);
         permits.releaseAll();
         idleSinceNanos = System.nanoTime();
+        dispensableSinceNanos = idleSinceNanos;
         request.skipRest();
         return keepOpen;
     }

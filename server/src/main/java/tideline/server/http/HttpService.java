@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Speaks HTTP/1.1 on the channels that it is given, within bounded memory.
  *
  * <p>At the bound on connections, those that have been idle longest make room, so that holding sockets open locks
- * nobody out. If all are busy, newcomers wait in the kernel's backlog, and each connection ends with its answer.
+ * nobody out. So do those whose answer anybody could have asked for. If all are busy, newcomers wait in the kernel's backlog, and each connection ends with its answer.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the channel, which is noticed
 public final class HttpService {
@@ -45,7 +45,8 @@ public final class HttpService {
             try {
                 connection.run();
             } finally {
-                connections.remove(channel);
+                // It holds a descriptor until it is closed, which waits for the client to read.
+                channel.closeFuture().addListener(_ -> connections.remove(channel));
             }
         });
         if (connections.size() > maxConnections && paused.compareAndSet(false, true)) {
@@ -84,12 +85,12 @@ public final class HttpService {
             return;
         }
         long idleBefore = System.nanoTime() - MIN_IDLE.toNanos();
-        connections.entrySet().stream()
-                .map(entry -> Map.entry(entry.getKey(), entry.getValue().idleSinceNanos()))
+        connections.values().stream()
+                .map(connection -> Map.entry(connection, connection.dispensableSinceNanos()))
                 .filter(entry -> entry.getValue() < idleBefore)
                 .sorted(Map.Entry.comparingByValue())
                 .limit(excess + maxConnections / 16)
-                .forEach(entry -> entry.getKey().close());
+                .forEach(entry -> entry.getKey().abort());
         port.eventLoop().schedule(() -> makeRoom(port), RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
 }

@@ -37,6 +37,7 @@ public final class Request {
     private final BodyBudget budget;
     private Progress progress;
     private long lagNanos;
+    private boolean isPublic;
 
     Request(HttpRequest head, BlockingChannel wire, BodyBudget budget, HeldPermits permits) {
         this.head = head;
@@ -94,6 +95,15 @@ public final class Request {
     /** Whether the replica has all the connections that it can take, and more are waiting. */
     public boolean isConnectionWanted() {
         return permits.isConnectionWanted();
+    }
+
+    /** Says that anybody may ask for this, so its answer gives way when connections run out. */
+    public void markPublic() {
+        isPublic = true;
+    }
+
+    boolean isPublic() {
+        return isPublic;
     }
 
     /** Gives back the permit from this pool, if it holds one. */

@@ -41,6 +41,7 @@ final class WebSocketBridge extends ChannelDuplexHandler {
 
     private long countedSecond;
     private int pings;
+    private boolean isClosing;
 
     /** A 403 stays a failed handshake, so that a page from another site can read nothing at all. */
     static boolean suits(HttpRequest request, Response response) {
@@ -87,6 +88,7 @@ final class WebSocketBridge extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         switch (message) {
+            case Object _ when isClosing -> {}
             case CloseWebSocketFrame _ -> close(context, WebSocketCloseStatus.NORMAL_CLOSURE);
             case PingWebSocketFrame ping
             when admitsPing() ->
@@ -110,7 +112,10 @@ final class WebSocketBridge extends ChannelDuplexHandler {
         context.write(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE), promise);
     }
 
-    private static void close(ChannelHandlerContext context, WebSocketCloseStatus status) {
+    /** Only once: under TLS a close takes seconds if the client does not read, and each further one throws. */
+    private void close(ChannelHandlerContext context, WebSocketCloseStatus status) {
+        isClosing = true;
+        context.channel().config().setAutoRead(false);
         if (context.channel().isActive()) {
             context.writeAndFlush(new CloseWebSocketFrame(status));
             context.close();

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
@@ -16,6 +17,8 @@ import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -54,6 +57,9 @@ class HttpServiceTest implements Handler {
             out.write(("<" + path + " " + length + ">").getBytes(ISO_8859_1));
             if (path.equals("endless")) {
                 streamEndlessly(request, out);
+            }
+            if (path.equals("page")) {
+                out.write(new byte[ByteSpool.PIECE_BYTES - 100]);
             }
             if (path.equals("long")) {
                 out.write(new byte[1 << 22]);
@@ -205,6 +211,28 @@ class HttpServiceTest implements Handler {
         }
         assertTrue(finish(send(put("honest", 0, 0))).endsWith("<honest 0>"));
         eventually("the bound holds", () -> service.connectionCount() <= MAX_CONNECTIONS);
+    }
+
+    @Test
+    void answeredConnectionsThatAreNotReadStillCountAndGiveWay() throws Exception {
+        Set<Channel> open = ConcurrentHashMap.newKeySet();
+        port = sockets.bind(TestServer.ANY_PORT, channel -> {
+            channel.config().setOption(ChannelOption.SO_SNDBUF, 1);
+            open.add(channel);
+            channel.closeFuture().addListener(_ -> open.remove(channel));
+            service.serve(channel);
+        });
+        port.config().setAutoRead(true);
+
+        for (int i = 0; i < 3 * MAX_CONNECTIONS; i++) {
+            var stranger = new Socket();
+            clients.add(stranger);
+            stranger.setReceiveBufferSize(1);
+            stranger.connect(port.localAddress());
+            stranger.getOutputStream().write("GET /page HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(ISO_8859_1));
+            assertEquals('H', stranger.getInputStream().read());
+            assertTrue(open.size() <= 2 * MAX_CONNECTIONS, open.size() + " are open");
+        }
     }
 
     @Test

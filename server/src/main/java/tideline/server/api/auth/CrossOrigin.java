@@ -34,6 +34,7 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
         if (!allowed.contains(request.header("Origin"))) {
             throw SameOriginPolicy.otherSite();
         }
+        request.markPublic();
         Response permission = Response.of(200, "text/plain", _ -> {})
                 .header("Access-Control-Allow-Methods", "GET, PUT, PATCH, DELETE, POST")
                 // A page from the public internet must also be let into the private network that a replica is on.
