@@ -206,7 +206,7 @@ public final class Server implements AutoCloseable {
 
     private void openDoors() {
         loop.execute(replica::start);
-        loop.execute(this::watchFiles);
+        loop.repeatApart(1_000, this::watchFiles);
         loop.execute(this::tidyUntilDone);
         loop.execute(this::watchHost);
         loop.execute(this::watchRoom);
@@ -230,12 +230,8 @@ public final class Server implements AutoCloseable {
     }
 
     private void watchFiles() {
-        Supplier<Boolean> review = () -> {
-            guard.refresh();
-            network.reviewCertificates();
-            return true;
-        };
-        loop.offload(Lane.LIVE, review, _ -> loop.schedule(1_000, this::watchFiles));
+        guard.refresh();
+        network.reviewCertificates();
     }
 
     private void watchHost() {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
+import tideline.server.certs.Credentials;
 import tideline.sync.model.Role;
 
 /** Each replica has a certificate folder of its own here, which the authority does not update. */
@@ -77,6 +78,23 @@ class RevocationTest {
                 var train =
                         start("train-1", Role.TRAIN, issue("train-1", Duration.ofSeconds(3)), depot.listenAddress())) {
             awaitDownReason(train, "expired");
+        }
+    }
+
+    @Test
+    void aLinkEndsWhenItsAuthorityIsReplacedByOneOfTheSameName() throws Exception {
+        Path depotsFolder = issue("depot-1", DAY);
+        try (var depot = start("depot-1", Role.DEPOT, depotsFolder);
+                var thief = start("thief", Role.TRAIN, issue("thief", DAY), depot.listenAddress())) {
+            thief.put(CONFIRMED, "{}").expect(200);
+
+            Path renewed =
+                    CertificateAuthority.create(dir.resolve("new"), "fleet").issue("depot-1", List.of(), DAY);
+            for (Path file : Credentials.files(renewed)) {
+                Files.copy(file, depotsFolder.resolve(file.getFileName()), REPLACE_EXISTING);
+            }
+
+            awaitDownReason(thief, "authority");
         }
     }
 

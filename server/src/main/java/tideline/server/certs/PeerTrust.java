@@ -9,7 +9,10 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -24,6 +27,12 @@ public final class PeerTrust implements X509TrustManager {
 
     private final X509TrustManager standard;
     private final Predicate<X509Certificate> isRevoked;
+
+    private final List<X509Certificate> authorities;
+
+    /** Thousands of links are reviewed every second. A change of the authorities makes a new trust, which knows none. */
+    private final Set<X509Certificate> knownToBeSigned =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
     private interface ChainCheck {
         void run() throws CertificateException;
@@ -40,10 +49,35 @@ public final class PeerTrust implements X509TrustManager {
         factory.init(anchors);
         this.standard = (X509TrustManager) factory.getTrustManagers()[0];
         this.isRevoked = isRevoked;
+        this.authorities = authorities;
     }
 
-    /** What can change once a certificate has been let in: it may be revoked, or run out. */
+    /** What can change once a certificate has been let in: it may be revoked, run out, or lose its authority. */
     public void requireStillGood(X509Certificate certificate) throws CertificateException {
+        requireInForce(certificate);
+        if (!knownToBeSigned.contains(certificate)) {
+            if (authorities.stream().noneMatch(authority -> hasSigned(authority, certificate))) {
+                throw new CertificateException(fromNoAuthority(certificate));
+            }
+            knownToBeSigned.add(certificate);
+        }
+    }
+
+    /** By its key, since a new authority may have the old one's name. */
+    private static boolean hasSigned(X509Certificate authority, X509Certificate certificate) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
+    }
+
+    private static String fromNoAuthority(X509Certificate certificate) {
+        return describe(certificate) + " is not from an authority in " + Pem.AUTHORITY;
+    }
+
+    private void requireInForce(X509Certificate certificate) throws CertificateException {
         Instant now = Instant.now();
         Instant end = certificate.getNotAfter().toInstant();
         if (isRevoked.test(certificate)) {
@@ -74,12 +108,13 @@ public final class PeerTrust implements X509TrustManager {
         if (now.isBefore(start)) {
             throw refusal(certificate, "is not valid until " + start + clockReading(now), BasicReason.NOT_YET_VALID);
         }
-        requireStillGood(certificate);
+        requireInForce(certificate);
         try {
             chainCheck.run();
         } catch (CertificateException e) {
-            throw new CertificateException(describe(certificate) + " is not from an authority in " + Pem.AUTHORITY, e);
+            throw new CertificateException(fromNoAuthority(certificate), e);
         }
+        knownToBeSigned.add(certificate);
     }
 
     /** Both TLS libraries choose their alert by the reason in the cause. */

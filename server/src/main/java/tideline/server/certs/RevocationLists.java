@@ -65,6 +65,11 @@ final class RevocationLists {
         return entries.contains(new Entry(certificate.getIssuerX500Principal(), certificate.getSerialNumber()));
     }
 
+    /** Whether it would add nothing, whoever has signed it. */
+    boolean includes(X509CRL list) {
+        return entries.containsAll(entriesOf(list));
+    }
+
     int certificateCount() {
         return entries.size();
     }

@@ -10,8 +10,12 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.sync.host.Revocations;
@@ -23,9 +27,21 @@ import tideline.sync.host.Revocations;
 public final class RevocationStore implements Revocations {
     private static final Logger LOG = LoggerFactory.getLogger(RevocationStore.class);
 
+    /** A fleet has one list for each authority, and one more for each restored copy of an authority that has revoked. */
+    private static final int MAX_LISTS = 32;
+
+    /** Enough for 100,000 certificates. */
+    private static final int MAX_BYTES = 4 << 20;
+
+    /** An honest peer, whose new authority is not yet known here, sends its lists again within a minute. */
+    private static final Duration IGNORED_FOR = Duration.ofSeconds(10);
+
+    /** For those who have sent a bad list. Only the authority can make more names. */
+    private final Map<String, Long> ignoredUntilNanos = new ConcurrentHashMap<>();
+
     private final Path file;
     private volatile RevocationLists known = RevocationLists.EMPTY;
-    private List<X509Certificate> authorities = List.of();
+    private volatile List<X509Certificate> authorities = List.of();
     private long savedDigest;
 
     /** Nothing that it reads counts until {@link #adopt} has checked the signatures. Writes nothing. */
@@ -50,6 +66,7 @@ public final class RevocationStore implements Revocations {
     /** Takes in a certificate folder's lists, and forgets those of any authority that the folder no longer trusts. */
     public synchronized void adopt(Credentials credentials) {
         authorities = credentials.authorities();
+        ignoredUntilNanos.clear();
         List<X509CRL> stillTrusted =
                 known.lists().stream().filter(this::isSigned).toList();
         replace(RevocationLists.EMPTY.plus(stillTrusted).plus(credentials.revocations()), "the certificate folder");
@@ -86,14 +103,40 @@ public final class RevocationStore implements Revocations {
         return known.encoded();
     }
 
+    /** The peer may be a thief, so its lists are checked outside the lock, and can cost only so much. */
     @Override
-    public synchronized boolean merge(String peer, List<byte[]> lists) {
-        List<X509CRL> signed =
-                lists.stream().flatMap(bytes -> decodeIfSigned(bytes).stream()).toList();
-        if (signed.size() < lists.size()) {
+    public boolean merge(String peer, List<byte[]> lists) {
+        if (ignoredUntilNanos.get(peer) instanceof Long until && System.nanoTime() - until < 0) {
+            return false;
+        }
+        List<X509Certificate> checkedAgainst = authorities;
+        List<X509CRL> signed = new ArrayList<>();
+        int bad = 0;
+        long bytes = 0;
+        for (byte[] encoded : lists.subList(0, Math.min(lists.size(), MAX_LISTS))) {
+            bytes += encoded.length;
+            if (bytes > MAX_BYTES || !(decode(encoded) instanceof X509CRL list)) {
+                bad++;
+            } else if (!known.includes(list)) {
+                if (Credentials.isSigned(list, checkedAgainst)) {
+                    signed.add(list);
+                } else {
+                    bad++;
+                }
+            }
+        }
+        if (bad > 0) {
+            ignoredUntilNanos.put(peer, System.nanoTime() + IGNORED_FOR.toNanos());
             LOG.warn("ignored a revocation list from {} that no authority in {} has signed", peer, Pem.AUTHORITY);
         }
-        boolean grew = replace(known.plus(signed), peer);
+        return !signed.isEmpty() && add(peer, signed, checkedAgainst);
+    }
+
+    private synchronized boolean add(String peer, List<X509CRL> signed, List<X509Certificate> checkedAgainst) {
+        List<X509CRL> trusted = checkedAgainst.equals(authorities)
+                ? signed
+                : signed.stream().filter(this::isSigned).toList();
+        boolean grew = replace(known.plus(trusted), peer);
         save();
         return grew;
     }
@@ -107,13 +150,12 @@ public final class RevocationStore implements Revocations {
         return changed;
     }
 
-    private Optional<X509CRL> decodeIfSigned(byte[] bytes) {
+    private static @Nullable X509CRL decode(byte[] bytes) {
         try {
-            var list = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(bytes));
-            return Optional.of(list).filter(this::isSigned);
+            return (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(bytes));
         } catch (GeneralSecurityException | RuntimeException _) {
             // Whatever a peer's bytes make the parser throw, it must not stop the replica.
-            return Optional.empty();
+            return null;
         }
     }
 

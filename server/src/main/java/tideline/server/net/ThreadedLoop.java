@@ -29,6 +29,7 @@ public final class ThreadedLoop implements Loop, Executor {
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, task -> owner = named("loop").newThread(task), new ThreadPoolExecutor.DiscardPolicy());
     private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
+    private final ExecutorService apart = pool("apart", 1);
     private final Consumer<Throwable> onFailure;
     private volatile boolean halted;
 
@@ -71,6 +72,14 @@ public final class ThreadedLoop implements Loop, Executor {
                 }));
     }
 
+    /** For work that must not queue behind a lane's, of which peers can cause any amount. It ends with the loop. */
+    public void repeatApart(long pauseMillis, Runnable work) {
+        apart.execute(() -> guard(() -> {
+            work.run();
+            schedule(pauseMillis, () -> repeatApart(pauseMillis, work));
+        }));
+    }
+
     @Override
     public void requireCurrent() {
         if (!Thread.currentThread().equals(owner)) {
@@ -87,12 +96,13 @@ public final class ThreadedLoop implements Loop, Executor {
         halted = true;
         thread.shutdown();
         lanes.values().forEach(ExecutorService::shutdown);
+        apart.shutdown();
         long deadline = System.nanoTime() + timeout.toNanos();
         boolean finished = thread.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
         for (ExecutorService lane : lanes.values()) {
             finished &= lane.awaitTermination(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
-        return finished;
+        return apart.awaitTermination(deadline - System.nanoTime(), TimeUnit.NANOSECONDS) && finished;
     }
 
     /** Up to so many threads, which end when there is nothing to do. */

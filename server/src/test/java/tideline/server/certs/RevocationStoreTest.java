@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,18 @@ class RevocationStoreTest {
 
         Files.copy(forgersFolder.resolve(Pem.REVOKED), dir.resolve(Pem.REVOKED));
         assertFalse(reopen().isRevoked(first));
+    }
+
+    @Test
+    void aPeerThatSendsABadListIsNotHeardForAWhileButOthersAre() throws Exception {
+        List<byte[]> real = revoke(authority, authorityFolder, "first");
+        byte[] forged = real.getFirst().clone();
+        forged[forged.length - 1] ^= 1;
+
+        assertFalse(store.merge("thief", Collections.nCopies(1_000, forged)));
+
+        assertFalse(store.merge("thief", real));
+        assertTrue(store.merge("honest", real));
     }
 
     @Test
