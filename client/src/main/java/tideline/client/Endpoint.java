@@ -2,20 +2,33 @@ package tideline.client;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a replica's HTTP API is, and how to be let in.
  *
  * @param token a bearer token, if the replica asks for one
- * @param authority a PEM file with the fleet's CA; without it, https trusts what the JDK trusts
+ * @param authority a PEM file with the fleet's CA; without it, https trusts what the JDK trusts. A {@code revoked.pem}
+ *     beside it is heeded.
+ * @param replica the name that its certificate must have. Every replica's is good for 127.0.0.1, so give it there.
+ * @param revocations further PEM files that list revoked certificates, if they are there
  */
 public record Endpoint(
-        URI url, @Nullable String token, @Nullable Path authority) {
+        URI url,
+        @Nullable String token,
+        @Nullable Path authority,
+        @Nullable String replica,
+        List<Path> revocations) {
     public Endpoint {
+        revocations = List.copyOf(revocations);
         if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
             throw new IllegalArgumentException("'" + url + "' is not an address like http://127.0.0.1:7400");
         }
+    }
+
+    public Endpoint(URI url, @Nullable String token, @Nullable Path authority) {
+        this(url, token, authority, null, List.of());
     }
 
     /** Takes a URL, or a bare {@code host:port} for plain HTTP. */
@@ -24,11 +37,19 @@ public record Endpoint(
     }
 
     public Endpoint withToken(@Nullable String token) {
-        return new Endpoint(url, token, authority);
+        return new Endpoint(url, token, authority, replica, revocations);
     }
 
     public Endpoint trusting(@Nullable Path authority) {
-        return new Endpoint(url, token, authority);
+        return new Endpoint(url, token, authority, replica, revocations);
+    }
+
+    public Endpoint named(@Nullable String replica) {
+        return new Endpoint(url, token, authority, replica, revocations);
+    }
+
+    public Endpoint heeding(List<Path> revocations) {
+        return new Endpoint(url, token, authority, replica, revocations);
     }
 
     /** Not empty if a proxy serves the replica under a path. */

@@ -4,30 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
-import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
-import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.io.CloseMode;
-import org.apache.hc.core5.ssl.SSLContexts;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +48,7 @@ final class Http implements AutoCloseable {
                 .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
                         .setMaxConnTotal(MOST_CONNECTIONS)
                         .setMaxConnPerRoute(MOST_CONNECTIONS)
-                        .setTlsSocketStrategy(tls(endpoint))
+                        .setTlsSocketStrategy(ReplicaTrust.of(endpoint))
                         .setDefaultConnectionConfig(ConnectionConfig.custom()
                                 .setConnectTimeout(Timeout.ofSeconds(5))
                                 .setValidateAfterInactivity(TimeValue.ofMilliseconds(100))
@@ -187,25 +176,6 @@ final class Http implements AutoCloseable {
                     status, Json.read(problem, JsonNode.class).path("detail").asText(fallback));
         } catch (IllegalArgumentException _) {
             return new Refused(status, fallback);
-        }
-    }
-
-    /** Null for the JDK's own trust. */
-    private static @Nullable TlsSocketStrategy tls(Endpoint endpoint) {
-        return endpoint.authority() == null ? null : new DefaultClientTlsStrategy(trusting(endpoint.authority()));
-    }
-
-    private static SSLContext trusting(Path authority) {
-        try (InputStream pem = Files.newInputStream(authority)) {
-            KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
-            anchors.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-                anchors.setCertificateEntry("ca-" + anchors.size(), certificate);
-            }
-            return SSLContexts.custom().loadTrustMaterial(anchors, null).build();
-        } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalArgumentException("cannot read a CA certificate from " + authority, e);
         }
     }
 }

@@ -1,18 +1,25 @@
 package tideline.cli.data;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tideline.cli.serve.ConfigFile;
 import tideline.cli.serve.ServeCommand;
 import tideline.client.Endpoint;
 import tideline.server.api.auth.Tokens;
+import tideline.server.certs.Credentials;
 import tideline.server.net.Address;
 
 /** The flags that say which running replica a command talks to. */
@@ -62,12 +69,37 @@ public final class ReplicaOptions {
             // The file says nothing of another machine, and its token must not be sent there.
             return given;
         }
-        return new Endpoint(
+        var completed = new Endpoint(
                 url == null ? own : URI.create(url.contains("://") ? url : scheme + url),
                 token == null ? strongestTokenIn(file) : token,
                 authority == null && file.isOn("http-tls") && file.value("tls") instanceof String folder
                         ? Path.of(folder, "ca.pem")
                         : authority);
+        // The file's token is for the file's replica, and not for whoever has taken its port.
+        return token == null
+                ? completed.named(nameIn(file)).heeding(revocationsIn(file))
+                : completed.heeding(revocationsIn(file));
+    }
+
+    /** A file that many replicas share leaves the name to a flag, and then its certificate tells. */
+    private static @Nullable String nameIn(ConfigFile file) throws IOException {
+        if (file.value("tls") instanceof String folder && Files.isReadable(Path.of(folder, "cert.pem"))) {
+            try (InputStream pem = Files.newInputStream(Path.of(folder, "cert.pem"))) {
+                return Credentials.nameIn((X509Certificate)
+                        CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            } catch (CertificateException _) {
+                // It is being replaced.
+            }
+        }
+        return file.value("name");
+    }
+
+    /** The data folder has those that the replica has learnt from its peers. */
+    private static List<Path> revocationsIn(ConfigFile file) {
+        return Stream.of(file.value("tls"), file.value("data"))
+                .filter(Objects::nonNull)
+                .map(folder -> Path.of(folder, "revoked.pem"))
+                .toList();
     }
 
     private static Address addressIn(ConfigFile file) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,8 @@ import tideline.client.Endpoint;
 class ReplicaOptionsTest {
     private static final String ADMIN = "admin-0123456789abcdef";
     private static final Path AUTHORITY = Path.of("/etc/tideline/tls/ca.pem");
+
+    private static final List<Path> REVOKED = List.of(AUTHORITY.resolveSibling("revoked.pem"));
 
     private Path config;
 
@@ -33,13 +36,22 @@ class ReplicaOptionsTest {
 
     @Test
     void theConfigFileGivesTheAddressTheAuthorityAndAToken() throws IOException {
-        assertEquals(Endpoint.at("https://127.0.0.1:7443").withToken(ADMIN).trusting(AUTHORITY), endpoint());
+        assertEquals(
+                Endpoint.at("https://127.0.0.1:7443")
+                        .withToken(ADMIN)
+                        .trusting(AUTHORITY)
+                        .named("depot-1")
+                        .heeding(REVOKED),
+                endpoint());
     }
 
     @Test
     void aFlagBeatsTheFile() throws IOException {
         assertEquals(
-                Endpoint.at("https://127.0.0.1:7401").withToken("mine").trusting(AUTHORITY),
+                Endpoint.at("https://127.0.0.1:7401")
+                        .withToken("mine")
+                        .trusting(AUTHORITY)
+                        .heeding(REVOKED),
                 endpoint("--url=127.0.0.1:7401", "--token=mine"));
     }
 

@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,6 +90,22 @@ class OperatorIT {
         configure(serve());
 
         assertTrue(run(1, "put", "defects", "D1", "{}", "--if-none-match").contains("restoring"));
+    }
+
+    @Test
+    void theTokenIsGivenNeitherToAnotherReplicaNorToARevokedKey() throws Exception {
+        CertificateAuthority authority = CertificateAuthority.open(dir.resolve("certs"));
+        authority.issue("stolen", List.of(), Duration.ofDays(1));
+        configure(serve("--name=stolen", "--tls=certs/stolen"));
+
+        assertTrue(run(5, "status").contains("not of train-1"));
+
+        String token = "--token=read-0123456789abcdef";
+        run(0, "status", token);
+        authority.revoke(List.of("stolen"));
+        Files.copy(
+                dir.resolve("certs/revoked.pem"), dir.resolve("data/revoked.pem"), StandardCopyOption.REPLACE_EXISTING);
+        assertTrue(run(5, "status", token).contains("is revoked"));
     }
 
     @Test

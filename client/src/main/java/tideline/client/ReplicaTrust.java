@@ -1,0 +1,95 @@
+package tideline.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CRL;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.ssl.SSLContexts;
+import org.jspecify.annotations.Nullable;
+
+/** Whom a client takes for its replica, and so gives its token to. A stolen train has a certificate of the fleet's too. */
+final class ReplicaTrust {
+    private ReplicaTrust() {}
+
+    /** Null for the JDK's own trust. */
+    static @Nullable TlsSocketStrategy of(Endpoint endpoint) {
+        if (endpoint.authority() == null
+                && endpoint.replica() == null
+                && endpoint.revocations().isEmpty()) {
+            return null;
+        }
+        try {
+            KeyStore anchors = endpoint.authority() instanceof Path authority ? anchorsIn(authority) : null;
+            return new DefaultClientTlsStrategy(SSLContexts.custom()
+                    .loadTrustMaterial(anchors, (chain, _) -> {
+                        requireName(chain[0], endpoint.replica());
+                        requireNotRevoked(chain[0], endpoint);
+                        // The usual checks follow.
+                        return false;
+                    })
+                    .build());
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot read a CA certificate from " + endpoint.authority(), e);
+        }
+    }
+
+    private static KeyStore anchorsIn(Path authority) throws IOException, GeneralSecurityException {
+        try (InputStream pem = Files.newInputStream(authority)) {
+            KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+            anchors.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                anchors.setCertificateEntry("ca-" + anchors.size(), certificate);
+            }
+            return anchors;
+        }
+    }
+
+    private static void requireName(X509Certificate certificate, @Nullable String name) throws CertificateException {
+        String subject = certificate.getSubjectX500Principal().getName();
+        try {
+            if (name != null
+                    && new LdapName(subject)
+                            .getRdns().stream()
+                                    .noneMatch(part -> part.getType().equals("CN") && name.equals(part.getValue()))) {
+                throw new CertificateException("its certificate is that of " + subject + ", and not of " + name);
+            }
+        } catch (InvalidNameException e) {
+            throw new CertificateException(subject + " is not a legal subject", e);
+        }
+    }
+
+    /** The files are read for each connection, since a client may outlive a list. They can only refuse, so need no signature. */
+    private static void requireNotRevoked(X509Certificate certificate, Endpoint endpoint) throws CertificateException {
+        List<Path> files = new ArrayList<>(endpoint.revocations());
+        if (endpoint.authority() instanceof Path authority) {
+            files.add(authority.resolveSibling("revoked.pem"));
+        }
+        for (Path file : files) {
+            if (Files.isReadable(file) && listsIn(file).stream().anyMatch(list -> list.isRevoked(certificate))) {
+                throw new CertificateException("its certificate is revoked, as " + file + " says");
+            }
+        }
+    }
+
+    private static List<CRL> listsIn(Path file) throws CertificateException {
+        try (InputStream pem = Files.newInputStream(file)) {
+            return List.copyOf(CertificateFactory.getInstance("X.509").generateCRLs(pem));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new CertificateException("cannot tell from " + file + " whether its certificate is revoked", e);
+        }
+    }
+}
