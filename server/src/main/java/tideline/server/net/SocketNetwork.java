@@ -1,16 +1,16 @@
 package tideline.server.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -30,7 +30,7 @@ import tideline.sync.host.Network;
 public final class SocketNetwork implements Network, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
 
-    /** Callers that have yet to send a frame. At the bound the oldest goes, so stalling locks nobody out. */
+    /** Callers that have yet to send a frame. */
     private static final int MAX_STRANGERS = 1024;
 
     private static final long COMPLAINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -42,7 +42,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final SocketThreads sockets = SocketThreads.forLinks(congestionControl);
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
     private final Map<Channel, LinkChannelHandler> links = new ConcurrentHashMap<>();
-    private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+    private final Strangers<Channel> strangers = new Strangers<>(Math.min(MAX_STRANGERS, OpenFiles.limit() / 8));
     private long refusals;
     private long revokedRefusals;
     private long lastComplaintNanos = System.nanoTime() - COMPLAINT_INTERVAL_NANOS;
@@ -138,7 +138,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
                     @Override
                     public void firstFrameCame() {
-                        forgetStranger(channel);
+                        strangers.remove(channel);
                     }
 
                     @Override
@@ -155,7 +155,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
         links.put(channel, handler);
         channel.closeFuture().addListener(_ -> {
             links.remove(channel);
-            forgetStranger(channel);
+            strangers.remove(channel);
         });
     }
 
@@ -163,15 +163,25 @@ public final class SocketNetwork implements Network, AutoCloseable {
         Objects.requireNonNull(credentials).get().peerTrust().requireStillGood(certificate);
     }
 
-    private synchronized void meetStranger(Channel channel) {
-        strangers.add(channel);
-        if (strangers.size() > MAX_STRANGERS) {
-            strangers.removeFirst().close();
+    private void meetStranger(Channel channel) {
+        if (!(channel.remoteAddress() instanceof InetSocketAddress from)) {
+            channel.close();
+            return;
         }
-    }
-
-    private synchronized void forgetStranger(Channel channel) {
-        strangers.remove(channel);
+        // Past TLS, which would keep the socket for seconds to say its last word.
+        strangers.add(channel, from.getAddress()).ifPresent(evicted -> {
+            if (evicted.pipeline().firstContext() instanceof ChannelHandlerContext first) {
+                first.close();
+            }
+        });
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                strangers.heardFrom(channel);
+                context.fireChannelRead(bytes);
+                context.pipeline().remove(this);
+            }
+        });
     }
 
     /** An outage is routine for a train, whose status has the reason for each depot. */
