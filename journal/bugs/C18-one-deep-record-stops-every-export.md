@@ -1,6 +1,6 @@
 # C18. One deep value of 2 KB breaks `export`, `scan` and `get` at every replica
 
-Status: open
+Status: mended
 
 Scripts: `one-deep-record-stops-every-export`, `deep-value-breaks-export`
 
@@ -15,11 +15,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`Json` writes any depth, does not intern names, and does not indent a value that is over 64 deep. `ChangeFeed` moves its cursor only once an event is decoded, and meets the same event again if that threw.
 
 ## Test
 
-None yet but its scripts.
+`TidelineTest.anyValueThatAReplicaTakesCanBeReadAndPrinted` and `theFeedDoesNotPassOverAChangeThatItCannotRead`. Both scripts pass.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

@@ -1,6 +1,6 @@
 # L10. A refused write exits with the code for "saved all the same"
 
-Status: open
+Status: mended
 
 Scripts: `refused-write-exits-as-saved`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A write that gets 503 exits with 1, and one that gets 500 with 5. A write that is saved exits with 0 even if its tag cannot be printed. `import` says which lines may have been saved. Defining an index no longer gets an error from work that follows the saving.
 
 ## Test
 
-None yet but its scripts.
+`OperatorIT.aWriteThatMustWaitIsNotReportedAsSaved` and `CommandLineIT.aWriteIsReportedAsSavedThough…`. The script passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

@@ -1,6 +1,6 @@
 # L11. The command line merges ids, and spoils text
 
-Status: open
+Status: mended
 
 Scripts: `command-line-merges-ids-in-a-missing-locale`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+The launcher uses `C.UTF-8` whenever that works, whatever the environment names. If an argument still has bytes that the JVM could not decode, the command exits with 2 and does nothing.
 
 ## Test
 
-None yet but its scripts.
+`CommandLineIT.argumentsAreSavedAsGivenOrNotAtAllWhateverTheLocale`. The script passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

@@ -1,6 +1,6 @@
 # L15. `export FILE` renames without syncing
 
-Status: open
+Status: mended
 
 Scripts: `export-is-renamed-before-it-is-on-disk`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`OutputFile` syncs the file before it takes its name, and the folder afterwards, for exports as for backups.
 
 ## Test
 
-None yet but its scripts.
+`CommandLineIT.anExportIsOnDiskBeforeItTakesItsName`. The script passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Two syncs for each export.

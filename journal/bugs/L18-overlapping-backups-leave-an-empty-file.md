@@ -1,6 +1,6 @@
 # L18. Two overlapping `backup --overwrite` commands leave an empty file
 
-Status: open
+Status: mended
 
 Scripts: `overlapping-backups-leave-an-empty-file`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+Each command writes under a name of its own, and holds a lock on that file. Without `--overwrite` it takes the final name by a link, which fails if another has just taken it. A partial file whose lock is free was left by a killed command, and the next one deletes it.
 
 ## Test
 
-None yet but its scripts.
+`OutputFileTest`. The script passes in both modes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

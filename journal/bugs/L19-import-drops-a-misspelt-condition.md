@@ -1,6 +1,6 @@
 # L19. `import` drops a key that it does not know
 
-Status: open
+Status: mended
 
 Scripts: `import-drops-a-misspelt-condition`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`ImportLine` refuses unknown and repeated keys, values of the wrong type, and a condition or a delete on an index. It lets pass the keys that an export or `--json` prints.
 
 ## Test
 
-None yet but its scripts.
+`CommandLineIT.anImportRefusesALineThatItDoesNotUnderstand`. The script passes in both modes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A file with keys of its own must be stripped of them first.

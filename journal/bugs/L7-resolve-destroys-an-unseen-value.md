@@ -1,6 +1,6 @@
 # L7. `resolve` destroys a value that nobody was shown
 
-Status: open
+Status: mended
 
 Scripts: `resolve-destroys-an-unseen-value`
 
@@ -16,11 +16,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+Both clients' `resolve` and the status page read the record again, and compare the write that the field shows with the one that the person was shown. If it is the same, they write with the fresh ETag as the condition, and go round again on 412.
+Otherwise they refuse with 412. So it works for a record from a list, and a value that has arrived and lost stays a conflict. The command line's help and docs/api.md now give `--if-match`.
 
 ## Test
 
-None yet but its scripts.
+`TidelineTest.resolvingReplacesNoValueThatWonSinceTheRecordWasListed`, `PageIT.aChoiceDoesNotReplace…`, and "edits made in a tunnel" in `client-js`. The script passes, also with `control`.
 
 ## Attack
 
@@ -28,4 +29,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One more read for each `resolve`. In JavaScript the ids `.` and `..` cannot be read alone, so they cannot be resolved there, and get a clear error.

@@ -1,6 +1,6 @@
 # L8. The crews' page overwrites a logged defect
 
-Status: open
+Status: mended
 
 Scripts: `crew-page-overwrites-a-logged-defect`
 
@@ -15,11 +15,14 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+The page keeps an id for each set of entries whose answer is outstanding, and puts with `if_none_match`. Another defect gets another id. The same one, pressed again, meets 412, which only its own earlier press can have caused.
+The form is cleared only if it still holds what was saved.
+
+The suspicion about `severityOf` was right: a value such as `{"toString":0}` threw. The page now prints any value as JSON, and rates anything that is no number as 0.
 
 ## Test
 
-None yet but its scripts.
+`CrewPageIT.aDefectWhoseAnswerWasLost…` and `aRecordOfOddValuesDoesNotBlankTheList`. The script passes.
 
 ## Attack
 
@@ -27,4 +30,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A defect that is corrected, and sent again after a lost answer, is listed twice.

@@ -1,6 +1,6 @@
 # L9. `ifUnchanged(record.etag())` makes no condition
 
-Status: open
+Status: mended
 
 Scripts: `java-condition-vanishes-without-an-etag`
 
@@ -15,11 +15,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`Edit.ifUnchanged` refuses null, and an edit refuses a second condition, which used to replace the first. TypeScript refuses `ifMatch: undefined`, options that it does not know, and `NaN`, which JSON turned into a null that removed the field.
+Java no longer turns half of a surrogate pair in an id into `?`.
 
 ## Test
 
-None yet but its scripts.
+`TidelineTest.noConditionIsDropped`, and "a write that would lose its condition" in `client-js`. The script passes.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+TypeScript callers who meant `ifMatch: undefined` as no condition must leave it out.

@@ -1,6 +1,6 @@
 # S11. A revoked key collects an admin token from the command line
 
-Status: open
+Status: mended
 
 Scripts: `revoked-key-collects-admin-token`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+The Java client refuses a certificate that is in the `revoked.pem` beside its `ca.pem`. With `--config` the commands also heed the list in the data folder, and give the file's token only to a certificate with that replica's name.
 
 ## Test
 
-None yet but its scripts.
+`OperatorIT.theTokenIsGivenNeitherToAnotherReplicaNorToARevokedKey`. The script passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None. Clients other than these must check for themselves, as docs/security.md says.

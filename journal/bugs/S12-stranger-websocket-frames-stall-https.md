@@ -1,6 +1,6 @@
 # S12. A stranger stalls all HTTPS clients for up to 51 s
 
-Status: open
+Status: mended
 
 Scripts: `stranger-websocket-frames-stall-https`
 
@@ -15,11 +15,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`WebSocketBridge` closes once, stops reading, and drops the frames that were already read.
 
 ## Test
 
-None yet but its scripts.
+`WebSocketBridgeTest`, of the handler itself. The script passes, which alone proves little.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

@@ -1,6 +1,6 @@
 # S13. A stranger's silent connections keep trains from linking
 
-Status: open
+Status: mended
 
 Scripts: `stranger-keeps-trains-out`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`Strangers` evicts from the address, or IPv6 network, that has most callers, and there the silent before those that have spoken. An address has no bound of its own, so trains behind one NAT may take all the room.
 
 ## Test
 
-None yet but its scripts.
+`StrangersTest`. The script passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None. A stranger with over 1,024 addresses, or behind the trains' own NAT, who also sends a byte on each connection, competes with them on equal terms.

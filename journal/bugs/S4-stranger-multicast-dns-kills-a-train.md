@@ -1,6 +1,6 @@
 # S4. A stranger's multicast DNS kills every train with `--neighbour auto`
 
-Status: open
+Status: mended
 
 Scripts: `stranger-multicast-dns-kills-a-train`
 
@@ -14,11 +14,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+JmDNS is replaced by `MdnsPresence` and `DnsPacket`, which know only this one service. A packet is dealt with before the next is read, and names are bounded as DNS bounds them. Questions only set a flag, and are answered once a second.
+`HeardTrains` keeps 256 announcements by sender, so made-up ones crowd out only each other.
 
 ## Test
 
-None yet but its scripts.
+`MdnsPresenceTest`, which also has JmDNS, as older releases use it, find a train and be found. `NeighbourDiscoveryIT` and the script pass.
 
 ## Attack
 
@@ -26,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+About 350 lines of our own, and one library fewer. A flood from made-up addresses can still hide trains that have not been heard yet, while it lasts.

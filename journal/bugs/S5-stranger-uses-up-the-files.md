@@ -1,6 +1,6 @@
 # S5. A stranger with no token uses up a replica's descriptors, and it exits
 
-Status: open
+Status: mended
 
 Scripts: `stranger-uses-up-the-files`
 
@@ -15,11 +15,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A connection counts until it is closed. One that is lingering, or is sending a refusal or a page that takes no token, gives way as an idle one does, and is closed without waiting for TLS. Clients may take half of the process's descriptors at most, and strangers at the peer port an eighth.
 
 ## Test
 
-None yet but its scripts.
+`HttpServiceTest.answeredConnectionsThatAreNotReadStillCountAndGiveWay`. The script passes.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+At the bound on connections, a slow download of the status page may be cut.

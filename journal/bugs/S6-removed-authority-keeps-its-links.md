@@ -1,6 +1,6 @@
 # S6. Removing an authority does not end its open links
 
-Status: open
+Status: mended
 
 Scripts: `removed-authority-keeps-its-links`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`PeerTrust.requireStillGood` also checks the certificate's signature against the keys in `ca.pem`, once for each link and each reading of that file.
 
 ## Test
 
-None yet but its scripts.
+`RevocationTest.aLinkEndsWhenItsAuthorityIsReplacedByOneOfTheSameName`. The script passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One signature check for each open link when the certificates are reloaded.

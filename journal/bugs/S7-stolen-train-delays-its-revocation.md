@@ -1,6 +1,6 @@
 # S7. A thief holds off its own revocation
 
-Status: open
+Status: mended
 
 Scripts: `stolen-train-delays-its-revocation`
 
@@ -15,11 +15,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+The files are watched on a thread of their own. Lists are checked outside the lock, at most 32 and 4 MiB from a message, and only if they would add something. A name that has sent a bad one is not heard for 10 s.
 
 ## Test
 
-None yet but its scripts.
+`RevocationStoreTest.aPeerThatSendsABadList…`. The script passes.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+While an authority is being replaced, a list from a peer that has one which is unknown here can be a minute late.

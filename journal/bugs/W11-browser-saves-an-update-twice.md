@@ -1,6 +1,6 @@
 # W11. In a browser, `update()` is applied twice
 
-Status: open
+Status: mended
 
 Scripts: `browser-saves-an-update-twice`
 
@@ -15,11 +15,13 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`client-js` sends an `Idempotency-Key`. `RepeatedWrites` gives a request with the same key and the same edits the first one's tags, and makes it wait if the first is still under way.
+Keys are in memory, so a refusal says how far back they reach. If the client first sent its request before then, it throws `NoAnswer` in place of `Refused`, and `update` stops.
+The two pages use no key: their writes are conditional, and they no longer say "not saved" of a 412.
 
 ## Test
 
-None yet but its scripts.
+`ConditionalWritesTest.aRequestThatComesAgainWithItsKey…`, and "a request that is resent unseen" in `client-js`, which also restarts the replica between the two copies. The script passes.
 
 ## Attack
 
@@ -27,4 +29,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Up to 2 MB of heap, and a hash of each write that has a key. A write *without* a condition that a browser resends across a restart of the replica is still saved twice, and reported as saved.

@@ -1,6 +1,6 @@
 # W12. A live query goes silent for four times as long as any pause or wait
 
-Status: open
+Status: mended
 
 Scripts: `live-query-sleeps-after-a-pause`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+The rest after a run is at most a second, so a wait or a pause adds no more than that. Work and waiting are not told apart: with this cap that would gain nothing.
 
 ## Test
 
-None yet but its scripts.
+`LiveQueryTest`. The script passes: the write showed after 1.5 s.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A live query that takes over a quarter of a second runs more often on a busy replica.

@@ -1,6 +1,6 @@
 # W18. A proxy's 502 or 504 is reported as "nothing was written"
 
-Status: open
+Status: mended
 
 Scripts: `proxys-error-passes-for-a-refusal`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+In both clients and both pages, an error without `Tideline-State` is no answer, and so is a success that cannot be read. That goes for a proxy's 404 too, which passed for a missing record.
 
 ## Test
 
-None yet but its scripts.
+`TidelineTest.aProxysAnswerSaysNothingOfAWriteOrARecord`, and its like in `client-js`. The script passes in all three modes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A proxy that strips the header turns every refusal into `NoAnswer`.

@@ -1,6 +1,6 @@
 # W19. Behind nginx's defaults, an export that is cut short can pass for whole
 
-Status: open
+Status: mended
 
 Scripts: `export-behind-a-proxy-is-cut-short`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+While an answer without chunks is being sent, its socket has a linger of zero. So the kernel resets it if the process dies, as the replica does if the answer fails, without TLS's last word. A proxy takes a reset for a failure. The export's bytes are unchanged.
 
 ## Test
 
-None yet but its scripts.
+`HttpServiceTest.withoutChunksAStreamThatFailsEndsInAReset…`. The script passes in both modes, with its stand-in for nginx. The real nginx was not tried.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.
