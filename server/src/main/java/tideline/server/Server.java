@@ -34,9 +34,9 @@ import tideline.server.http.BodyBudget;
 import tideline.server.http.HttpService;
 import tideline.server.http.SpoolSpace;
 import tideline.server.net.Address;
+import tideline.server.net.Descriptors;
 import tideline.server.net.IsolatedNetwork;
 import tideline.server.net.NeighbourDiscovery;
-import tideline.server.net.OpenFiles;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.SocketThreads;
 import tideline.server.net.ThreadedLoop;
@@ -147,7 +147,7 @@ public final class Server implements AutoCloseable {
         var api = new HttpApi(blockingReplica, queries, feedEpochs, guard::tokens, new Metrics(this::vitals), answers);
         http = new HttpService(
                 new CrossOrigin(api, guard.origins()),
-                Math.min(MAX_CLIENT_CONNECTIONS, OpenFiles.limit() / 2),
+                Math.min(MAX_CLIENT_CONNECTIONS, Descriptors.limit() / 2),
                 new BodyBudget(bodies, HeapShare.EDITS.bytes() / EDIT_BYTES_PER_BODY_BYTE));
         SocketThreads sockets = resources.add(SocketThreads.forClients());
         clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));

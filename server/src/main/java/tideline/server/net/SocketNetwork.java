@@ -42,7 +42,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final SocketThreads sockets = SocketThreads.forLinks(congestionControl);
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
     private final Map<Channel, LinkChannelHandler> links = new ConcurrentHashMap<>();
-    private final Strangers<Channel> strangers = new Strangers<>(Math.min(MAX_STRANGERS, OpenFiles.limit() / 8));
+    private final Strangers<Channel> strangers = new Strangers<>(Math.min(MAX_STRANGERS, Descriptors.limit() / 8));
     private long refusals;
     private long revokedRefusals;
     private long lastComplaintNanos = System.nanoTime() - COMPLAINT_INTERVAL_NANOS;

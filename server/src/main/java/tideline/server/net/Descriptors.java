@@ -7,10 +7,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** How many descriptors this process may hold. Whatever strangers can open must leave enough for the log and the store. */
-public final class OpenFiles {
+public final class Descriptors {
     private static final int USUAL_LIMIT = 65_536;
 
-    private OpenFiles() {}
+    private Descriptors() {}
 
     public static int limit() {
         try {
