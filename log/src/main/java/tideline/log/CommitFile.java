@@ -72,13 +72,18 @@ final class CommitFile implements AutoCloseable {
         return end;
     }
 
-    /** As {@link #replay}, then cuts off any torn tail and makes the rest durable. Needs no free space. */
-    static CommitFile recover(Disk.File file, long salt, long offset, Replay replay) {
+    /**
+     * As {@link #replay}, then cuts off any torn tail and makes the rest durable. Needs no free space.
+     *
+     * @param requireWhole runs before anything is changed, and throws if the tail is known to be more than a torn one
+     */
+    static CommitFile recover(Disk.File file, long salt, long offset, Replay replay, Runnable requireWhole) {
         long[] lastCommit = {offset};
         long end = replay(file, salt, offset, (at, data, note) -> {
             lastCommit[0] = at;
             replay.commit(at, data, note);
         });
+        requireWhole.run();
         // After a failed fsync, Linux goes on showing pages that it will never write. Only writing them again makes
         // the next fsync cover them.
         file.write(lastCommit[0], file.read(lastCommit[0], (int) (end - lastCommit[0])));

@@ -3,10 +3,12 @@ package tideline.log;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -57,14 +59,19 @@ final class LineageFile implements AutoCloseable {
 
     /** Fills the lineage, and takes over the file. */
     static LineageFile recover(Disk.File file, Lineage lineage) {
-        boolean inFileOrder = lineage.size() == 0;
-        CommitFile commits = CommitFile.recover(file, SALT, afterHead(file), into(lineage));
-        return new LineageFile(commits, lineage, inFileOrder ? lineage.size() : 0);
+        // The lineage may have been filled from another file first, and in another order.
+        int[] saved = {0};
+        Consumer<Clock> learn = clock -> {
+            lineage.add(clock);
+            saved[0] += saved[0] < lineage.size() && lineage.get(saved[0]).id() == clock.id() ? 1 : 0;
+        };
+        CommitFile commits = CommitFile.recover(file, SALT, afterHead(file), into(learn), () -> {});
+        return new LineageFile(commits, lineage, saved[0]);
     }
 
     /** Fills the lineage and changes nothing on disk. Returns how many bytes of the file count. */
     static long load(Disk.File file, Lineage lineage) {
-        return CommitFile.replay(file, SALT, afterHead(file), into(lineage));
+        return CommitFile.replay(file, SALT, afterHead(file), into(lineage::add));
     }
 
     void save() {
@@ -82,6 +89,8 @@ final class LineageFile implements AutoCloseable {
         long end = savedBytes;
         try (Disk.File reading = disk.openToRead(NAME)) {
             return reading != null && new LogFrameReader(reading, SALT, 0).skipTo(end) >= end;
+        } catch (ReadRefusedException _) {
+            return false;
         }
     }
 
@@ -96,8 +105,8 @@ final class LineageFile implements AutoCloseable {
         return frames.offset();
     }
 
-    private static CommitFile.Replay into(Lineage lineage) {
-        return (_, data, _) -> data.forEach(clocks -> decode(new ByteReader(clocks), lineage));
+    private static CommitFile.Replay into(Consumer<Clock> learn) {
+        return (_, data, _) -> data.forEach(clocks -> decode(new ByteReader(clocks), learn));
     }
 
     /** Names each writer once, as there may be a thousand clocks to a name. */
@@ -115,12 +124,12 @@ final class LineageFile implements AutoCloseable {
                 .toBytes();
     }
 
-    private static void decode(ByteReader in, Lineage lineage) {
+    private static void decode(ByteReader in, Consumer<Clock> learn) {
         List<String> writers = in.list(ByteReader::string);
         while (in.remaining() > 0) {
             long id = in.fixedLong();
             String writer = writers.get((int) in.upTo(writers.size() - 1));
-            lineage.add(new Clock(id, writer, in.list(Tag::readFrom)));
+            learn.accept(new Clock(id, writer, in.list(Tag::readFrom)));
         }
     }
 }

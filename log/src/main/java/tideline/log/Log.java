@@ -2,7 +2,6 @@ package tideline.log;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
@@ -26,6 +25,7 @@ public final class Log implements AutoCloseable {
     private final SegmentAppender appender;
     private final SegmentCatalog catalog;
     private final SealedFiles sealedFiles;
+    private final DamagedSegments damaged;
     private final BlockCache shared;
     private final AtomicLong sealBefore = new AtomicLong();
 
@@ -36,6 +36,7 @@ public final class Log implements AutoCloseable {
         this.appender = new LogRecovery(disk, lineage).recover(limits);
         this.catalog = appender.catalog();
         this.sealedFiles = new SealedFiles(disk, catalog);
+        this.damaged = new DamagedSegments(disk, lineage, catalog);
         this.shared = new BlockCache(limits.segmentBytes());
     }
 
@@ -43,6 +44,7 @@ public final class Log implements AutoCloseable {
      * Fills the lineage, cuts off a torn tail, and makes the rest durable. An existing log opens on a full disk.
      *
      * @throws LogDamagedException if something that had been fsynced is unreadable
+     * @throws ReadRefusedException if the disk would not give some of it, which is then as it was
      * @throws UnknownFormatException if a later release wrote it
      */
     public static Log open(Disk disk, Lineage lineage, LogLimits limits) {
@@ -55,7 +57,8 @@ public final class Log implements AutoCloseable {
 
     /** Whether a log has been begun in this folder. */
     public static boolean exists(Disk disk) {
-        return !SegmentName.among(disk.list()).isEmpty();
+        List<String> files = disk.list();
+        return files.contains(OpenSpans.NAME) || !SegmentName.among(files).isEmpty();
     }
 
     /**
@@ -73,6 +76,25 @@ public final class Log implements AutoCloseable {
     /** Never waits. */
     public LogExtent extent() {
         return catalog.index().extent();
+    }
+
+    /** Whether whoever holds this can be brought up to date from the log. */
+    public boolean canServe(CausalContext held) {
+        return held.covers(extent().oldest()) && damaged.missing().stream().allMatch(held::covers);
+    }
+
+    /** As {@link #extent}, with an oldest map that also has the writes which cannot be read now, and so may go back. */
+    public LogExtent servable() {
+        LogExtent extent = extent();
+        ClockMap oldest = damaged.missing().stream().reduce(extent.oldest(), (one, other) -> one.join(other, lineage));
+        return new LogExtent(
+                oldest,
+                extent.newest(),
+                extent.start(),
+                extent.end(),
+                extent.raisedAt(),
+                extent.sizeBytes(),
+                extent.oldestArrivalMillis());
     }
 
     /**
@@ -99,6 +121,7 @@ public final class Log implements AutoCloseable {
     /** Deletes the files that {@link #truncate} dropped, and seals the open segment if it is old. About once a second. */
     public void maintain(long wallMillis) {
         sealedFiles.deleteDropped();
+        appender.syncSpans();
         shared.age();
         catalog.change(index -> index.notAfter(wallMillis));
         Segment open = catalog.index().open();
@@ -145,13 +168,29 @@ public final class Log implements AutoCloseable {
         return position < index.first().start()
                 ? new LogRead.Gone()
                 : new LogScan(position, Math.min(limit, index.open().end()), held, maxBytes)
-                        .run(disk, catalog, appender.recent(), shared);
+                        .run(disk, catalog, appender.recent(), shared, damaged);
     }
 
-    /** Corrects the segment that a read found damaged, if single bytes are all that is wrong. On the repacking thread. */
+    /**
+     * As {@link #read}, for a reader that adds what it is given to {@code held}, and does not count on positions. It is
+     * led round damage that {@link #repair} has given up on, if it holds what is missing there.
+     */
+    public LogRead readAroundDamage(long position, long limit, CausalContext held, int maxBytes) {
+        LogRead read = read(position, limit, held, maxBytes);
+        if (read instanceof LogRead.Damaged(long through)) {
+            Segment segment = catalog.index().holding(through - 1);
+            return damaged.has(segment) ? damaged.readAround(segment, position, held, maxBytes) : read;
+        }
+        return read;
+    }
+
+    /**
+     * Corrects the segment that a read found damaged, if single bytes are all that is wrong, or the disk now answers.
+     * Otherwise it notes what cannot be served, and deletes nothing. On the repacking thread.
+     */
     public boolean repair(LogRead.Damaged damage) {
         Segment segment = catalog.index().holding(damage.through() - 1);
-        return sealedFiles.repair(segment);
+        return judge(segment, sealedFiles.repair(segment));
     }
 
     /**
@@ -163,7 +202,20 @@ public final class Log implements AutoCloseable {
     public @Nullable SegmentCheck checkSegmentAfter(long segment) {
         SegmentIndex index = catalog.index();
         long next = Math.max(0, segment + 1 - index.first().number());
-        return next < index.sealed().size() ? sealedFiles.check(index.sealed().get((int) next)) : null;
+        return next < index.sealed().size() ? check(index.sealed().get((int) next)) : null;
+    }
+
+    public boolean hasRefusedReads() {
+        return !damaged.refused().isEmpty();
+    }
+
+    /** Asks the disk again for what it has refused. On the repacking thread. */
+    public void readRefusedAgain() {
+        for (long number : damaged.refused()) {
+            if (catalog.index().numbered(number) instanceof Segment segment) {
+                judge(segment, sealedFiles.repair(segment));
+            }
+        }
     }
 
     /** Reads the lineage's file. Damage there would otherwise be met at the next start, and cost the log and the store. */
@@ -181,23 +233,28 @@ public final class Log implements AutoCloseable {
         }
     }
 
-    /**
-     * Drops a segment that cannot be repaired and all before it, as far as the store has flushed them, whoever else
-     * needs them. Call it until the start has passed the damage. Does no IO.
-     */
-    public void discard(LogRead.Damaged damage, Predicate<ClockMap> isFlushed) {
-        sealBefore.accumulateAndGet(damage.through(), Math::max);
-        catalog.change(index -> {
-            long count = index.sealed().stream()
-                    .takeWhile(segment -> segment.start() < damage.through() && isFlushed.test(segment.after()))
-                    .count();
-            return index.withoutFirst((int) count, lineage);
-        });
-    }
-
     @Override
     public void close() {
         appender.close();
+    }
+
+    private SegmentCheck check(Segment segment) {
+        boolean wasDamaged = damaged.has(segment);
+        SegmentCheck.Condition condition = sealedFiles.check(segment);
+        boolean isSound = judge(segment, condition != SegmentCheck.Condition.DAMAGED);
+        return new SegmentCheck(
+                segment.number(), segment.end(), segment.sizeBytes(), condition, wasDamaged && !isSound);
+    }
+
+    private boolean judge(Segment segment, boolean isSound) {
+        if (isSound) {
+            damaged.lift(segment);
+        } else {
+            damaged.note(segment);
+            // A start reads all of the open segment, and only the head of a sealed one.
+            sealBefore.accumulateAndGet(segment.end(), Math::max);
+        }
+        return isSound;
     }
 
     private int countDroppable(SegmentIndex index, long wallMillis, Retention keep) {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
+import tideline.base.disk.ReadRefusedException;
 
 /** Reads a file's frames in order, and checks each. For one thread; the caller closes the file. */
 final class LogFrameReader {
@@ -88,9 +89,18 @@ final class LogFrameReader {
 
     private boolean load(long from, int length) {
         if (from < windowOffset || from + length > windowOffset + window.length) {
-            window = file.read(from, READ_AHEAD_BYTES);
+            window = readAhead(from, length);
             windowOffset = from;
         }
         return from + length <= windowOffset + window.length;
+    }
+
+    /** A bad sector beyond the bytes that are wanted must not cost those. */
+    private byte[] readAhead(long from, int length) {
+        try {
+            return file.read(from, READ_AHEAD_BYTES);
+        } catch (ReadRefusedException _) {
+            return file.read(from, length);
+        }
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -33,6 +34,8 @@ public record LogInspection(LogExtent extent, List<String> problems) {
                     throw new MalformedException("it has gone");
                 }
                 check(new BlockCursor(file, segment, segment.start()), segment, installed, lineage);
+            } catch (ReadRefusedException refusal) {
+                problems.add(segment.name().file() + " cannot be read: " + refusal.getMessage());
             } catch (MalformedException damage) {
                 problems.add(segment.name().file() + " is damaged: " + damage.getMessage());
             }

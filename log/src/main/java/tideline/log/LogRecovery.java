@@ -6,6 +6,7 @@ import java.util.function.Function;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.block.Block;
@@ -30,6 +31,7 @@ final class LogRecovery {
         disk.syncFolder();
         List<SegmentName> names = SegmentName.among(disk.list());
         if (names.isEmpty()) {
+            requireWhole(ClockMap.EMPTY);
             names = List.of(create());
         }
         readHeads(names);
@@ -38,8 +40,10 @@ final class LogRecovery {
         try {
             Segment last = segments.getLast();
             requireKnown(last.after());
+            Runnable requireWhole = () -> requireWhole(segments.getLast().after());
             CommitFile openFile = takeOver(
-                    last.name().file(), file -> CommitFile.recover(file, last.number(), last.sizeBytes(), replay()));
+                    last.name().file(),
+                    file -> CommitFile.recover(file, last.number(), last.sizeBytes(), replay(), requireWhole));
             segments.add(segments.removeLast().sized(openFile.end()));
             return new SegmentAppender(disk, lineage, limits, new SegmentCatalog(index()), lineageFile, openFile);
         } catch (RuntimeException failure) {
@@ -59,6 +63,7 @@ final class LogRecovery {
         Segment last = segments.getLast();
         requireKnown(last.after());
         long end = read(last.name().file(), file -> CommitFile.replay(file, last.number(), last.sizeBytes(), replay()));
+        requireWhole(segments.getLast().after());
         segments.add(segments.removeLast().sized(end));
         return index();
     }
@@ -126,6 +131,15 @@ final class LogRecovery {
     private void requireKnown(ClockMap checkpoint) {
         if (!lineage.knows(checkpoint)) {
             throw new LogDamagedException("the lineage lacks clocks that the log names");
+        }
+    }
+
+    private void requireWhole(ClockMap newest) {
+        long lost = new CausalContext(lineage, newest)
+                .countMissing(ClockMap.EMPTY.join(OpenSpans.read(disk).writes(), lineage));
+        if (lost > 0) {
+            throw new LogDamagedException(
+                    "the log has lost its end, with %d writes that were confirmed".formatted(lost));
         }
     }
 

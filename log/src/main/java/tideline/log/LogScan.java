@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.record.block.Block;
 
@@ -30,7 +31,7 @@ final class LogScan {
         this.maxBytes = maxBytes;
     }
 
-    LogRead run(Disk disk, SegmentCatalog catalog, TailCache recent, BlockCache shared) {
+    LogRead run(Disk disk, SegmentCatalog catalog, TailCache recent, BlockCache shared, DamagedSegments damaged) {
         while (wantsMore()) {
             SegmentIndex index = catalog.index();
             if (next < index.first().start()) {
@@ -45,14 +46,15 @@ final class LogScan {
             Segment segment = index.holding(next);
             if (!segment.hasNewsFor(held)) {
                 next = Math.min(segment.end(), limit);
-            } else if (!readFrom(disk, segment, shared) && isStillListed(segment, catalog.index())) {
+            } else if (damaged.has(segment)
+                    || (!readFrom(disk, segment, shared) && isStillListed(segment, catalog.index()))) {
                 return foundOr(new LogRead.Damaged(segment.end()));
             }
         }
         return new LogRead.Found(found, next);
     }
 
-    /** False if the file is missing or damaged. */
+    /** False if the file is missing, damaged or refused. */
     private boolean readFrom(Disk disk, Segment segment, BlockCache shared) {
         try (Disk.File file = disk.openToRead(segment.name().file())) {
             if (file == null) {
@@ -67,7 +69,7 @@ final class LogScan {
                 consider(start, block);
             }
             return true;
-        } catch (MalformedException _) {
+        } catch (MalformedException | ReadRefusedException _) {
             return false;
         }
     }

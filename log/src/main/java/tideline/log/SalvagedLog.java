@@ -2,56 +2,107 @@ package tideline.log;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
+import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.Tag;
 import tideline.record.block.Block;
 
 /**
  * A log that was set aside, because it or its store was damaged, as a source of the writes that no peer may have. It
- * hands them out in order, each once all that it depends on is held, and deletes each segment once all of it is. For one thread at a time.
+ * hands them out in order, each once all that was logged before it is held. For one thread at a time.
+ *
+ * <p>Each segment's head names all the writes before it, and {@link OpenSpans} does the same for the end of the last.
+ * So what a gap held is known, and a segment is deleted only once another disk has all of that, never for being
+ * unreadable.
  */
 public final class SalvagedLog {
+    private static final String PRINTED = "printed";
+
+    /**
+     * @param checkpoint null if its head is unreadable
+     * @param end has all of the segment's writes; null if nothing says what its gaps held
+     */
+    private record Piece(
+            @Nullable ClockMap checkpoint,
+            ReadableBlocks remains,
+            @Nullable ClockMap end) {}
+
+    /**
+     * @param isWhole whether these are all the writes that the log had
+     * @param mayHideMore whether the disk has refused the place where later commits would be
+     */
+    private record Known(ClockMap writes, boolean isWhole, boolean mayHideMore) {}
+
     private final Disk disk;
     private final List<SegmentName> segments;
-    private @Nullable ReadableBlocks first;
-    private @Nullable ClockMap firstCheckpoint;
+    private OpenSpans.Account spans;
+    private Known known;
+    private boolean wasRefused;
+    private boolean isSpent;
+
+    /** How many of the segments have nothing more to give, and then what is left of the next. */
+    private int placed;
+
+    private @Nullable Piece next;
 
     public SalvagedLog(Disk disk) {
         this.disk = disk;
         this.segments = new ArrayList<>(SegmentName.among(disk.list()));
+        this.isSpent = !Log.exists(disk);
+        this.spans = OpenSpans.read(disk);
+        this.known = readKnown();
     }
 
-    /** Makes a log to set aside in place of one that has gone. It has no blocks, and is spent once these writes are held. */
+    /** Makes a log to set aside in place of one that has gone. It has no blocks, and only names these writes. */
     public static void standIn(Disk disk, ClockMap writes) {
         var head = new SegmentHead(0, writes, ClockMap.EMPTY, ArrivalTimes.at(0));
         disk.replace(
                 SegmentName.raw(1).file(), CommitFile.headed(1, head.toBytes()).toBytes());
     }
 
+    /** Every write that it is known to have had, readable or not. Some of these tags may imply others. */
+    public ClockMap known() {
+        return known.writes();
+    }
+
+    /** Whether all that it had is proven to be among these. */
+    public boolean isHeld(CausalContext held) {
+        return known.isWhole() && held.covers(known.writes());
+    }
+
+    /** Whether its files have been deleted. */
+    public boolean isSpent() {
+        return isSpent;
+    }
+
     /**
      * The next blocks, a segment's at most, that may follow on from {@code held}. Some of their writes may be held
-     * already. There are none if it is spent, or must wait for writes that only a peer can give.
+     * already. There are none if it has no more, or must wait for writes that only a peer can give.
      *
-     * @param held what is durable in the new log
-     * @param caughtUp whether a peer has given all it has. Until then, what follows a gap is not even considered.
+     * @param held what is durable in the new log, which only grows
      */
-    public List<Block> next(CausalContext held, boolean caughtUp) {
-        dropHeld(held);
-        if (first == null || (firstCheckpoint != null && !held.covers(firstCheckpoint))) {
+    public List<Block> next(CausalContext held) {
+        Piece piece = firstUnplaced(held);
+        if (piece == null || (piece.checkpoint() != null && !held.covers(piece.checkpoint()))) {
             return List.of();
         }
+        List<Block> blocks = piece.remains().blocks();
         // A damaged head is a gap too, since it alone said what came before the segment.
-        int beforeGap = firstCheckpoint == null ? 0 : first.unbroken();
-        boolean passesGap = caughtUp && beforeGap < first.blocks().size() && areGapsFilled(first, held);
+        int beforeGap = piece.checkpoint() == null ? 0 : piece.remains().unbroken();
+        boolean passesGap = beforeGap < blocks.size() && areGapsFilled(piece, held);
         CausalContext grown = held.copy();
         List<Block> offered = new ArrayList<>();
-        for (Block block : first.blocks().subList(0, passesGap ? first.blocks().size() : beforeGap)) {
+        for (Block block : passesGap ? blocks : blocks.subList(0, beforeGap)) {
             if (!grown.admits(block.ranges())) {
                 break;
             }
@@ -63,131 +114,199 @@ public final class SalvagedLog {
         return offered;
     }
 
-    /** Makes room by deleting the segments that a peer can replace. The next one's head still names their writes. */
-    public void giveWay(CausalContext heldByPeer) {
-        while (isNextCheckpointIn(heldByPeer)) {
-            dropFirst();
-        }
+    /** Whether it has intact writes that are not held. */
+    public boolean hasUnplaced(CausalContext held) {
+        return firstUnplaced(held) != null;
     }
 
-    /** Whether every write that it could name was found to be held. */
-    public boolean isSpent() {
-        return segments.isEmpty();
+    /** Every readable block with a write that is not held, whether or not it could follow on. */
+    public Stream<Block> unplaced(CausalContext held) {
+        firstUnplaced(held);
+        return blocksFrom(placed).filter(block -> !held.covers(block.ranges()));
     }
 
     /**
-     * The writes that this log names but never could give back, since they were cut from it or came by snapshot. Only
-     * the store had them. They are several maps, none empty, because the lineage that would join them may be lost.
+     * The readable blocks of the newest segments, and of any before them that have a write which is wanted.
+     *
+     * @param isWanted is given the writes before a segment
      */
-    public List<ClockMap> cutoff() {
-        List<ClockMap> maps = new ArrayList<>();
-        for (SegmentName name : segments) {
-            if (headOf(name) instanceof SegmentHead head) {
-                maps.add(maps.isEmpty() ? head.checkpoint() : head.installed());
-            }
+    public Stream<Block> lastBlocks(int leastSegments, Predicate<ClockMap> isWanted) {
+        int from = Math.max(0, segments.size() - leastSegments);
+        while (from > 0 && (!(checkpointAt(from) instanceof ClockMap before) || isWanted.test(before))) {
+            from--;
         }
-        return maps.stream().filter(map -> !map.isEmpty()).toList();
+        return blocksFrom(from);
+    }
+
+    /** Deletes what is held here, and on another disk too. Until then it is a second copy, should the store fail. */
+    public void deleteIfSafe(CausalContext held, Predicate<ClockMap> isOnAnotherDisk) {
+        Predicate<ClockMap> isSafe = writes -> held.covers(writes) && isOnAnotherDisk.test(writes);
+        deleteWhile(isSafe);
+        if (!isSpent && known.isWhole() && !known.mayHideMore() && isSafe.test(known.writes())) {
+            // In this order, or a crash could leave a segment without what says that its gaps are filled.
+            disk.syncFolder();
+            while (!segments.isEmpty()) {
+                deleteFirst();
+                disk.syncFolder();
+            }
+            disk.delete(OpenSpans.NAME);
+            isSpent = true;
+        }
+    }
+
+    /** Makes room by deleting the segments that a peer can replace. The next one's head still names their writes. */
+    public void giveWay(CausalContext heldByPeer) {
+        deleteWhile(heldByPeer::covers);
+    }
+
+    /** Forgets what it made of any sector that the disk refused. */
+    public void readRefusedAgain() {
+        next = null;
+        if (wasRefused && !isSpent) {
+            wasRefused = false;
+            placed = 0;
+            spans = OpenSpans.read(disk);
+            Known again = readKnown();
+            List<Tag> both = new ArrayList<>(known.writes().heads());
+            both.addAll(again.writes().heads());
+            known = new Known(ClockMap.of(both), known.isWhole() || again.isWhole(), again.mayHideMore());
+        }
+    }
+
+    /**
+     * The writes that this log names but cannot give back: those that were cut from it, came by snapshot, or were in a
+     * gap. Only the store had them. Reads every segment.
+     */
+    public ClockMap onlyInStore(Lineage lineage) {
+        var missing = new MissingWrites(new CausalContext(lineage, ClockMap.EMPTY));
+        blocksFrom(0).forEach(block -> missing.pass(block.ranges()));
+        return missing.upTo(known.writes());
     }
 
     /** Gives the log that replaces this one as much of the lineage as can be read. It must not have begun. */
     public void passLineageTo(Disk successor) {
         Lineage lineage = new Lineage();
-        try (Disk.File file = disk.openToRead(LineageFile.NAME)) {
-            if (file != null) {
-                LineageFile.load(file, lineage);
-            }
-        } catch (MalformedException _) {
-            // Parents come first, so the clocks before the damage stand by themselves.
-        }
+        LineageCopy.load(disk, lineage);
         try {
-            if (!segments.isEmpty()) {
-                remainsOf(segments.getLast())
-                        .blocks()
-                        .forEach(block -> block.ranges().openings().forEach(lineage::add));
-            }
+            blocksFrom(Math.max(0, segments.size() - 1))
+                    .forEach(block -> block.ranges().openings().forEach(lineage::add));
         } catch (MalformedException _) {
-            // A parent has been lost. Peers know the rest.
+            // A parent has been lost. The store and peers know the rest.
         }
         LineageFile.create(successor, lineage).close();
     }
 
-    /** Every readable block with a write that is not held, whether or not it could follow on. */
-    public Stream<Block> unplaced(CausalContext held) {
-        return segments.stream()
-                .flatMap(name -> remainsOf(name).blocks().stream())
-                .filter(block -> !held.covers(block.ranges()));
+    /** Notes that an operator has been given all its {@link #unplaced} writes. */
+    public void markPrinted() {
+        disk.replace(PRINTED, ChecksummedFile.toBytes(new ByteWriter().bool(true)));
+    }
+
+    public boolean wasPrinted() {
+        return ChecksummedFile.parse(disk.readIfAble(PRINTED), ByteReader::bool).orElse(false);
     }
 
     /**
-     * Whether nothing that can still be read names a write that would be missing once the whole segment is placed. The
-     * peer may itself be cut off from whoever has the gap's writes. A delete that overtook its value could be
-     * reclaimed before that value came, and the record would then come back.
+     * Whether nothing would be missing once the whole segment is placed. Catching up with a peer does not prove that,
+     * since it may be cut off from whoever has the gap's writes. A write would then be seen without one that its
+     * author had read, and a delete that overtook its value could be reclaimed before that value came.
      */
-    private boolean areGapsFilled(ReadableBlocks readableBlocks, CausalContext held) {
+    private static boolean areGapsFilled(Piece piece, CausalContext held) {
         CausalContext placed = held.copy();
-        for (Block block : readableBlocks.blocks()) {
+        for (Block block : piece.remains().blocks()) {
             if (!placed.admits(block.ranges())) {
                 return false;
             }
             placed.add(block.ranges());
         }
-        ClockMap end = segments.size() > 1 ? checkpointOf(segments.get(1)) : null;
-        return end != null
-                ? placed.covers(end)
-                : readableBlocks.blocks().stream()
-                        .filter(block -> !held.covers(block.ranges()))
-                        .flatMap(block -> block.writes().stream())
-                        .flatMap(write -> write.replaces().stream())
-                        .allMatch(replaced -> placed.covers(replaced.tag()));
+        return piece.end() != null && placed.covers(piece.end());
     }
 
-    private void dropHeld(CausalContext held) {
-        while (!segments.isEmpty() && isFirstHeld(held)) {
-            dropFirst();
+    private static boolean areHeld(Piece piece, CausalContext held) {
+        return piece.remains().blocks().stream().allMatch(block -> held.covers(block.ranges()));
+    }
+
+    private @Nullable Piece firstUnplaced(CausalContext held) {
+        for (; placed < segments.size(); placed++, next = null) {
+            ClockMap end = next == null ? endOf(placed) : next.end();
+            // The next head answers for a whole segment, which spares reading hours of log.
+            if (end == null || !held.covers(end)) {
+                next = next == null ? new Piece(checkpointAt(placed), remainsAt(placed), end) : next;
+                if (!areHeld(next, held)) {
+                    return next;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** The last head that can be read, the blocks after it, and the spans. */
+    private Known readKnown() {
+        List<Tag> tags = new ArrayList<>(spans.writes().heads());
+        wasRefused |= spans.wasRefused();
+        boolean isWhole = segments.isEmpty()
+                || !segments.getLast().packed()
+                || spans.segment() > segments.getLast().number();
+        boolean mayHideMore = false;
+        ClockMap checkpoint = null;
+        for (int i = segments.size() - 1; i >= 0 && checkpoint == null; i--) {
+            ReadableBlocks remains = remainsAt(i);
+            long accountedBytes = spans.bytesOf(segments.get(i).number());
+            remains.blocks().forEach(block -> tags.addAll(block.ranges().lastTags()));
+            mayHideMore |= remains.wasRefused() && !remains.hasReceipt() && accountedBytes < Long.MAX_VALUE;
+            isWhole &= remains.gapsEnd() <= accountedBytes && !(mayHideMore && accountedBytes == 0);
+            checkpoint = checkpointAt(i);
+        }
+        tags.addAll(checkpoint == null ? List.of() : checkpoint.heads());
+        return new Known(
+                ClockMap.of(tags), isWhole && (isSpent || !segments.isEmpty() || spans.segment() > 0), mayHideMore);
+    }
+
+    private @Nullable ClockMap endOf(int index) {
+        for (int later = index + 1; later < segments.size(); later++) {
+            if (checkpointAt(later) instanceof ClockMap checkpoint) {
+                return checkpoint;
+            }
+        }
+        return known.isWhole() ? known.writes() : null;
+    }
+
+    /** Never the last segment with a head, which names the writes of those before it. */
+    private void deleteWhile(Predicate<ClockMap> isReplaceable) {
+        for (int count = 1; count < segments.size(); count++) {
+            if (checkpointAt(count) instanceof ClockMap before) {
+                if (!isReplaceable.test(before)) {
+                    return;
+                }
+                for (; count > 0; count--) {
+                    deleteFirst();
+                }
+            }
         }
     }
 
-    private void dropFirst() {
+    private void deleteFirst() {
         long number = segments.removeFirst().number();
         disk.delete(SegmentName.raw(number).file());
         disk.delete(SegmentName.repacked(number).file());
-        first = null;
+        next = placed == 0 ? null : next;
+        placed = Math.max(0, placed - 1);
     }
 
-    /** It answers for a whole segment, which spares reading hours of log. */
-    private boolean isNextCheckpointIn(CausalContext held) {
-        return segments.size() > 1 && checkpointOf(segments.get(1)) instanceof ClockMap after && held.covers(after);
+    private Stream<Block> blocksFrom(int index) {
+        return IntStream.range(index, segments.size())
+                .mapToObj(this::remainsAt)
+                .flatMap(each -> each.blocks().stream());
     }
 
-    private boolean isFirstHeld(CausalContext held) {
-        if (isNextCheckpointIn(held)) {
-            return true;
-        }
-        if (first == null) {
-            first = remainsOf(segments.getFirst());
-            firstCheckpoint = checkpointOf(segments.getFirst());
-        }
-        return (firstCheckpoint == null || held.covers(firstCheckpoint))
-                && first.blocks().stream().allMatch(block -> held.covers(block.ranges()));
+    private ReadableBlocks remainsAt(int index) {
+        SegmentName name = segments.get(index);
+        long committedBytes = index < segments.size() - 1 ? Long.MAX_VALUE : spans.bytesOf(name.number());
+        ReadableBlocks remains = ReadableBlocks.of(disk, name, committedBytes);
+        wasRefused |= remains.wasRefused();
+        return remains;
     }
 
-    private ReadableBlocks remainsOf(SegmentName name) {
-        try (Disk.File file = open(name)) {
-            return ReadableBlocks.of(file, name);
-        }
-    }
-
-    private @Nullable ClockMap checkpointOf(SegmentName name) {
-        return headOf(name) instanceof SegmentHead head ? head.checkpoint() : null;
-    }
-
-    private @Nullable SegmentHead headOf(SegmentName name) {
-        try (Disk.File file = open(name)) {
-            return ReadableBlocks.headOf(file, name);
-        }
-    }
-
-    private Disk.File open(SegmentName name) {
-        return Objects.requireNonNull(disk.openToRead(name.file()), name.file());
+    private @Nullable ClockMap checkpointAt(int index) {
+        return ReadableBlocks.headOf(disk, segments.get(index)) instanceof SegmentHead head ? head.checkpoint() : null;
     }
 }

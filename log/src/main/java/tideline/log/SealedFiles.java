@@ -1,11 +1,13 @@
 package tideline.log;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.ReadRefusedException;
 import tideline.log.SegmentCheck.Condition;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -52,7 +54,7 @@ final class SealedFiles {
             if (repacker.isWorthwhile(blocks)) {
                 rewrite(segment, repacker.of(blocks));
             }
-        } catch (DiskFullException | MalformedException _) {
+        } catch (DiskFullException | MalformedException | ReadRefusedException _) {
             // The segment serves as it is, and whoever reads a damaged part is told so.
         }
         return true;
@@ -60,23 +62,25 @@ final class SealedFiles {
 
     /** True if the segment can now be read to its end. */
     boolean repair(Segment segment) {
-        synchronized (this) {
-            ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
-        }
         try {
-            return !blocksOf(segment).isEmpty();
-        } catch (MalformedException _) {
+            synchronized (this) {
+                ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
+            }
+            return Blocks.writeCount(blocksOf(segment)) >= segment.end() - segment.start();
+        } catch (MalformedException | UncheckedIOException | DiskFullException _) {
             return false;
         }
     }
 
-    SegmentCheck check(Segment segment) {
-        Condition condition = Condition.SOUND;
-        if (!isSound(segment) && restoreHead(segment)) {
-            // Once the head is back, a segment with no writes is whole.
-            condition = segment.isEmpty() || repair(segment) ? Condition.REPAIRED : Condition.DAMAGED;
+    Condition check(Segment segment) {
+        try {
+            if (isSound(segment) || !restoreHead(segment)) {
+                return Condition.SOUND;
+            }
+        } catch (UncheckedIOException | DiskFullException _) {
+            return Condition.DAMAGED;
         }
-        return new SegmentCheck(segment.number(), segment.end(), segment.sizeBytes(), condition);
+        return repair(segment) ? Condition.REPAIRED : Condition.DAMAGED;
     }
 
     private boolean isSound(Segment segment) {
@@ -89,7 +93,7 @@ final class SealedFiles {
         }
     }
 
-    /** The index has a copy of each head. False if the segment was not damaged but has been dropped, or there is no room. */
+    /** The index has a copy of each head. False if the segment was not damaged but has been dropped. */
     private synchronized boolean restoreHead(Segment segment) {
         if (segment.number() < catalog.index().first().number()) {
             return false;
@@ -102,8 +106,6 @@ final class SealedFiles {
             file.sync();
             disk.syncFolder();
             return true;
-        } catch (DiskFullException _) {
-            return false;
         }
     }
 

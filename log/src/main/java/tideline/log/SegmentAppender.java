@@ -11,13 +11,14 @@ import tideline.clock.Lineage;
 import tideline.clock.TickRanges;
 import tideline.record.block.Block;
 
-/** The growing end of the log: the open segment and the lineage file. For one thread at a time. */
+/** The growing end of the log: the open segment, its spans and the lineage file. For one thread at a time. */
 final class SegmentAppender implements AutoCloseable {
     private final Disk disk;
     private final Lineage lineage;
     private final LogLimits limits;
     private final SegmentCatalog catalog;
     private final TailCache recent;
+    private final OpenSpans spans;
     private volatile LineageFile lineageFile;
     private CommitFile openFile;
     private CausalContext logged;
@@ -38,6 +39,8 @@ final class SegmentAppender implements AutoCloseable {
         this.recent = new TailCache(limits.segmentBytes());
         this.openFile = openFile;
         this.logged = new CausalContext(lineage, open().after());
+        this.spans = new OpenSpans(disk);
+        spans.begin(open());
     }
 
     SegmentCatalog catalog() {
@@ -62,6 +65,10 @@ final class SegmentAppender implements AutoCloseable {
         guarded(lineageFile::save);
     }
 
+    void syncSpans() {
+        spans.sync();
+    }
+
     /** From any thread. */
     boolean isLineageSound() {
         return lineageFile.isSound(disk);
@@ -84,9 +91,11 @@ final class SegmentAppender implements AutoCloseable {
     @Override
     public void close() {
         try (LineageFile _ = lineageFile;
+                OpenSpans _ = spans;
                 CommitFile last = openFile) {
             if (poison == null) {
                 last.trim();
+                spans.sync();
             }
         }
     }
@@ -108,6 +117,7 @@ final class SegmentAppender implements AutoCloseable {
         // The store may flush these writes, and is of no use without their clocks, so one bad block must not lose
         // those.
         lineageFile.save();
+        long offset = openFile.end();
         openFile.commit(data, new ByteWriter().signedLong(wallMillis).toBytes());
 
         long position = open().end();
@@ -117,6 +127,7 @@ final class SegmentAppender implements AutoCloseable {
         }
         Segment grown = open().with(blocks, wallMillis, openFile.end());
         grown.offsets().note(grown.end(), openFile.end());
+        spans.note(grown, offset, blocks);
         catalog.change(index -> index.withOpen(grown));
     }
 
@@ -135,6 +146,7 @@ final class SegmentAppender implements AutoCloseable {
         openFile.close();
         openFile = new CommitFile(disk.open(name.file()), name.number(), headed.length);
         catalog.change(index -> index.followedBy(Segment.empty(name, head, headed.length), lineage));
+        spans.begin(open());
     }
 
     /** After a failed write or fsync nobody knows what the disk holds, and a later success would prove nothing. */

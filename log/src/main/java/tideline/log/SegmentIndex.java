@@ -3,6 +3,7 @@ package tideline.log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -36,6 +37,13 @@ record SegmentIndex(List<Segment> sealed, long sealedBytes, Segment open, ClockM
     /** The segment with the write at a position, which must be in the log. */
     Segment holding(long position) {
         return lastWhere(segment -> segment.start() <= position);
+    }
+
+    /** Null if it has been dropped, or has yet to be begun. */
+    @Nullable
+    Segment numbered(long number) {
+        long index = number - first().number();
+        return index < 0 || index > sealed.size() ? null : get((int) index);
     }
 
     /** The mean over the segments that have the writes from a position on. */

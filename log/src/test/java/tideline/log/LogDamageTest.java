@@ -2,6 +2,7 @@ package tideline.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,10 +10,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.Disk;
+import tideline.clock.CausalContext;
 import tideline.clock.Lineage;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -43,8 +46,9 @@ class LogDamageTest {
                 noticed += isNoticed(flipped, file + " at " + offset) ? 1 : 0;
             }
         }
-        // The rest fall in receipts, or in the mark of a sealed segment's last commit, which nothing needs.
-        assertTrue(noticed > 0.9 * disk.usedBytes());
+        // The rest fall in receipts, or in the mark of a sealed segment's last commit, which nothing needs. Nor does
+        // a sound log need its spans.
+        assertTrue(noticed > 0.9 * (disk.usedBytes() - disk.sizeOf("open-spans")));
     }
 
     @Test
@@ -61,18 +65,25 @@ class LogDamageTest {
         }
     }
 
-    /** Damage has the log cut, but a refusal may pass, and what is cut may be writes that no peer has. */
+    /** A refusal may pass, and the segment may have writes that no peer has. */
     @Test
-    void anUnreadableSectorOfASealedSegmentIsNotTakenForDamage() {
+    void anUnreadableSectorOfASealedSegmentIsNotServedUntilItAnswersAndNothingIsCut() {
         Log log = Log.open(disk, new Lineage(), LIMITS);
         disk.refuseReadsAt("000000000001.packed", disk.sizeOf("000000000001.packed") / 2);
 
-        assertThrows(UncheckedIOException.class, () -> log.read(0, Long.MAX_VALUE, history.heldAt(0), 1 << 20));
-        assertThrows(UncheckedIOException.class, () -> log.checkSegmentAfter(0));
-        assertThrows(UncheckedIOException.class, () -> log.repair(new LogRead.Damaged(1)));
+        var damage = assertInstanceOf(LogRead.Damaged.class, log.read(0, Long.MAX_VALUE, history.heldAt(0), 1 << 20));
+        assertEquals(SegmentCheck.Condition.DAMAGED, log.checkSegmentAfter(0).condition());
+        assertFalse(log.repair(damage));
+        assertFalse(log.canServe(history.heldAt(0)));
+        assertTrue(log.canServe(history.heldAt(damage.through())));
+        log.maintain(0);
 
         assertEquals(0, log.extent().start());
         assertFalse(isNoticed(disk.copy(), "once the disk reads again"));
+        disk.stopRefusingReads();
+        log.readRefusedAgain();
+        assertTrue(log.canServe(history.heldAt(0)));
+        assertEquals(history.tags(0, 40), LoggedWrites.readAll(log));
     }
 
     @Test
@@ -91,7 +102,7 @@ class LogDamageTest {
     }
 
     @Test
-    void widerDamageIsCutOutOnceTheStoreHasFlushedIt() {
+    void widerDamageIsServedRoundToWhoeverHoldsWhatItTookAndNothingIsCut() {
         disk.open("000000000002.log")
                 .write(disk.sizeOf("000000000002.log") / 2, new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 9});
         assertEquals(
@@ -101,11 +112,41 @@ class LogDamageTest {
         LogRead.Damaged damage = (LogRead.Damaged) log.read(sound.next(), Long.MAX_VALUE, history.heldAt(0), 1 << 20);
 
         assertFalse(log.repair(damage));
-        log.discard(damage, _ -> false);
         assertEquals(0, log.extent().start());
-        log.discard(damage, _ -> true);
-        assertEquals(history.mapAt(damage.through()), log.extent().oldest());
-        assertEquals(history.tags(damage.through(), 40), LoggedWrites.readAll(log));
+        long gap = sound.next();
+        assertFalse(log.canServe(history.heldAt(gap)));
+        assertFalse(history.heldAt(gap).covers(log.servable().oldest()));
+        assertEquals(new LogRead.Gone(), log.readAroundDamage(gap, Long.MAX_VALUE, history.heldAt(gap), 1));
+
+        CausalContext held = history.heldAt(gap + 2);
+        assertTrue(gap + 2 < damage.through() && log.canServe(held));
+        List<Write> served = new ArrayList<>();
+        for (long position = gap; position < 40; ) {
+            var found = (LogRead.Found) log.readAroundDamage(position, Long.MAX_VALUE, held, 1);
+            found.blocks().forEach(block -> served.addAll(block.writes()));
+            found.blocks().forEach(block -> held.add(block.ranges()));
+            position = found.next();
+        }
+        assertEquals(history.writes.subList((int) gap + 2, 40), served);
+    }
+
+    @Test
+    void aLostEndIsDamageAndIsLeftAsItIs() {
+        String last = SegmentName.among(disk.list()).getLast().file();
+        long size = disk.sizeOf(last);
+        List<Consumer<MemoryDisk>> losses = List.of(
+                copy -> copy.open(last).write(size - 60, new byte[60]),
+                copy -> copy.open(last).truncate(size - 60),
+                copy -> copy.delete(last),
+                copy -> SegmentName.among(copy.list()).forEach(name -> copy.delete(name.file())));
+        for (Consumer<MemoryDisk> loss : losses) {
+            MemoryDisk damaged = disk.copy();
+            loss.accept(damaged);
+            long usedBytes = damaged.usedBytes();
+            assertThrows(LogDamagedException.class, () -> LogInspection.of(damaged, new Lineage(), _ -> {}));
+            assertThrows(LogDamagedException.class, () -> Log.open(damaged, new Lineage(), LIMITS));
+            assertEquals(usedBytes, damaged.usedBytes());
+        }
     }
 
     @Test

@@ -37,14 +37,66 @@ class SalvagedLogTest {
         disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
         SalvagedLog salvage = new SalvagedLog(disk);
 
-        assertEquals(history.tags(4, 10), tagsOf(salvage.next(history.heldAt(4), false)));
-        assertEquals(List.of(), salvage.next(history.heldAt(12), false));
-        assertEquals(history.tags(12, 30), tagsOf(salvage.next(history.heldAt(12), true)));
+        assertEquals(history.tags(4, 10), tagsOf(salvage.next(history.heldAt(4))));
+        assertEquals(List.of(), salvage.next(history.heldAt(10)));
+        assertEquals(history.tags(12, 30), tagsOf(salvage.next(history.heldAt(12))));
         assertFalse(salvage.isSpent());
 
-        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
+        assertEquals(List.of(), salvage.next(history.heldAt(30)));
+        assertTrue(salvage.isHeld(history.heldAt(30)));
+        salvage.deleteIfSafe(history.heldAt(30), _ -> true);
         assertTrue(salvage.isSpent());
         assertFalse(Log.exists(disk));
+    }
+
+    @Test
+    void nothingIsDeletedBeforeAnotherDiskHoldsIt() {
+        log.raise(history.mapAt(30));
+        log.append(history.next(1), 0);
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(List.of(), salvage.next(history.heldAt(31)));
+        salvage.deleteIfSafe(history.heldAt(31), history.heldAt(29)::covers);
+        assertTrue(disk.list().contains(SEGMENT));
+        salvage.deleteIfSafe(history.heldAt(31), history.heldAt(30)::covers);
+        assertFalse(disk.list().contains(SEGMENT));
+        assertFalse(salvage.isSpent());
+    }
+
+    @Test
+    void whatFollowsAGapInTheNewestSegmentWaitsForAWriteThatNothingThereNames() {
+        long offset = log.extent().sizeBytes();
+        log.append(history.nextBy(0), 0);
+        log.append(history.next(1), 0);
+        disk.open(SEGMENT).write(offset, new byte[16]);
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(List.of(), salvage.next(history.heldAt(30)));
+        assertTrue(salvage.hasUnplaced(history.heldAt(30)));
+        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31))));
+    }
+
+    @Test
+    void aGapOfWhichNothingIsKnownIsNeverPassedOrForgotten() {
+        disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
+        disk.delete(OpenSpans.NAME);
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(List.of(), salvage.next(history.heldAt(12)));
+        salvage.deleteIfSafe(history.heldAt(30), _ -> true);
+        assertFalse(salvage.isHeld(history.heldAt(30)));
+        assertTrue(disk.list().contains(SEGMENT));
+    }
+
+    @Test
+    void aLostEndIsAwaited() {
+        disk.open(SEGMENT).truncate(offsets.get(20));
+        SalvagedLog salvage = new SalvagedLog(disk);
+
+        assertEquals(history.tags(0, 20), tagsOf(salvage.next(history.heldAt(0))));
+        assertFalse(salvage.hasUnplaced(history.heldAt(20)));
+        assertFalse(salvage.isHeld(history.heldAt(29)));
+        assertTrue(salvage.isHeld(history.heldAt(30)));
     }
 
     @Test
@@ -52,11 +104,11 @@ class SalvagedLogTest {
         disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
         SalvagedLog salvage = new SalvagedLog(disk);
         CausalContext held = history.heldAt(10);
-        for (Block block : salvage.next(held, true)) {
+        for (Block block : salvage.next(held)) {
             assertTrue(held.admits(block.ranges()));
             held.add(block.ranges());
         }
-        assertEquals(List.of(), salvage.next(held, true));
+        assertEquals(List.of(), salvage.next(held));
 
         List<Block> unplaced = salvage.unplaced(history.heldAt(10)).toList();
         assertEquals(history.tags(11, 30), tagsOf(unplaced));
@@ -70,8 +122,8 @@ class SalvagedLogTest {
         disk.open(SEGMENT).write(offset, new byte[16]);
         SalvagedLog salvage = new SalvagedLog(disk);
 
-        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
-        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31), true)));
+        assertEquals(List.of(), salvage.next(history.heldAt(30)));
+        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31))));
     }
 
     @Test
@@ -83,14 +135,17 @@ class SalvagedLogTest {
         disk.open(SEGMENT).write(offset, new byte[16]);
         SalvagedLog salvage = new SalvagedLog(disk);
 
-        assertEquals(List.of(), salvage.next(history.heldAt(30), true));
-        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31), true)));
+        assertEquals(List.of(), salvage.next(history.heldAt(30)));
+        assertEquals(history.tags(31, 32), tagsOf(salvage.next(history.heldAt(31))));
     }
 
     @Test
     void halfOfATornAppendIsNotSalvaged() {
         long offset = log.extent().sizeBytes();
+        byte[] spansBefore = disk.readAll(OpenSpans.NAME);
         log.append(List.of(history.next(1).getFirst(), history.next(1).getFirst()), 0);
+        // They are written only once the append is durable.
+        disk.replace(OpenSpans.NAME, spansBefore);
         disk.open(SEGMENT).truncate(log.extent().sizeBytes());
         disk.open(SEGMENT).write(offset, new byte[40]);
 
@@ -124,9 +179,10 @@ class SalvagedLogTest {
         salvage.giveWay(history.heldAt(31));
         assertFalse(disk.list().contains(SEGMENT));
 
-        assertEquals(List.of(history.mapAt(30)), salvage.cutoff());
-        assertEquals(List.of(), salvage.next(history.heldAt(29), true));
-        assertEquals(history.tags(30, 31), tagsOf(salvage.next(history.heldAt(30), true)));
+        assertEquals(history.mapAt(30), history.mapAt(30).join(salvage.onlyInStore(history.lineage), history.lineage));
+        assertTrue(new CausalContext(history.lineage, salvage.onlyInStore(history.lineage)).covers(history.mapAt(30)));
+        assertEquals(List.of(), salvage.next(history.heldAt(29)));
+        assertEquals(history.tags(30, 31), tagsOf(salvage.next(history.heldAt(30))));
     }
 
     private static List<Tag> tagsOf(List<Block> blocks) {

@@ -1,11 +1,15 @@
 package tideline.log;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tideline.clock.Lineage;
+import tideline.record.block.Blocks;
 import tideline.testkit.MemoryDisk;
 
 /** What the disk refuses today it may give tomorrow, and it may be the only copy. */
@@ -24,8 +28,16 @@ class UnreadableSalvageTest {
         disk.refuseReadsAt(SEGMENT, 0);
         assertThrows(UncheckedIOException.class, () -> Log.open(disk, new Lineage(), LIMITS));
 
-        assertThrows(UncheckedIOException.class, () -> new SalvagedLog(disk).next(history.heldAt(0), false));
+        SalvagedLog salvage = new SalvagedLog(disk);
+        assertEquals(List.of(), salvage.next(history.heldAt(0)));
+        salvage.deleteIfSafe(history.heldAt(0), _ -> true);
+        assertFalse(salvage.isHeld(history.heldAt(0)));
+        salvage.deleteIfSafe(history.heldAt(3), _ -> true);
 
         assertTrue(disk.list().stream().anyMatch(name -> name.startsWith(SEGMENT)), disk.list()::toString);
+
+        disk.stopRefusingReads();
+        salvage.readRefusedAgain();
+        assertEquals(3, Blocks.writeCount(salvage.next(history.heldAt(0))));
     }
 }

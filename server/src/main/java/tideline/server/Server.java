@@ -21,6 +21,7 @@ import tideline.base.budget.HeapShare;
 import tideline.base.budget.Limit;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.query.index.QueryEngine;
@@ -71,13 +72,16 @@ public final class Server implements AutoCloseable {
     private final AccessGuard guard;
     private final SocketNetwork network;
     private final Replica replica;
-    private final List<ClockMap> onlyInQuarantine;
+    private final Lineage lineage;
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
     private final HttpService http;
     private final Channel clientPort;
     private final @Nullable Channel peerPort;
     private final Config config;
+
+    /** Writes of which this disk's only copy is in a store that was set aside. Null unless that store is in the way. */
+    private volatile @Nullable List<ClockMap> onlyInQuarantine;
 
     /** Returns once the replica has recovered, and answers clients and peers. */
     public static Server start(Config config) throws StartupException {
@@ -123,7 +127,7 @@ public final class Server implements AutoCloseable {
                         random,
                         event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
-        onlyInQuarantine = stored.onlyInQuarantine();
+        lineage = stored.storage().lineage();
         disk = DiskBudget.of(config.data());
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
         if (config.replica().role() == Role.TRAIN) {
@@ -245,7 +249,8 @@ public final class Server implements AutoCloseable {
     }
 
     private void tidyUntilDone() {
-        boolean replaceable = onlyInQuarantine.stream().allMatch(replica::isHeldByPeer);
+        boolean replaceable =
+                onlyInQuarantine instanceof List<ClockMap> only && only.stream().allMatch(replica::isHeldByPeer);
         loop.offload(Lane.UPKEEP, () -> tidy(replaceable), done -> {
             if (!done) {
                 loop.schedule(1_000, this::tidyUntilDone);
@@ -257,6 +262,8 @@ public final class Server implements AutoCloseable {
     private boolean tidy(boolean storesAreReplaceable) {
         if (storesAreReplaceable) {
             folder.quarantine().makeRoom();
+        } else if (onlyInQuarantine == null && folder.quarantine().crowdsTheDisk()) {
+            onlyInQuarantine = folder.quarantine().onlyInStores(lineage);
         }
         boolean reserved = folder.reserve().refill();
         return replica.state() != ReplicaState.RESTORING && folder.quarantine().clearIfSpent() && reserved;

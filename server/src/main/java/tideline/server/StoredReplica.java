@@ -1,17 +1,15 @@
 package tideline.server;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
-import tideline.clock.ClockMap;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.Lineage;
-import tideline.log.ByteRepair;
+import tideline.log.LineageCopy;
 import tideline.log.Log;
 import tideline.log.LogDamagedException;
+import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
@@ -23,30 +21,26 @@ import tideline.sync.host.Storage;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
-/**
- * A replica, recovered from the log and the store in its data folder, and not yet started.
- *
- * @param onlyInQuarantine writes of which this disk's only copy is in a store that was set aside
- */
-record StoredReplica(Replica replica, Storage storage, RocksStore store, List<ClockMap> onlyInQuarantine)
+/** A replica, recovered from the log and the store in its data folder, and not yet started. */
+record StoredReplica(Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy)
         implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
-
-    /** Enough to repair the log and then set aside both parts. A disk that needs more spoils what it is given. */
     private static final Duration DEFAULT_RECLAIM_AFTER = Duration.ofHours(24);
 
-    private static final int MOST_MENDINGS = 4;
+    /** Enough to try again, repair the log, and then set aside both parts. A disk that needs more spoils what it is given. */
+    private static final int MOST_MENDINGS = 10;
 
     /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
     static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException {
+        var mender = new DamageAtStart(folder);
         for (int mendings = 0; mendings < MOST_MENDINGS; mendings++) {
             try {
                 return openAsItIs(config, folder, host);
             } catch (LogDamagedException damage) {
-                mendLog(folder, damage);
+                mender.mendLog(damage);
+            } catch (ReadRefusedException refusal) {
+                mender.onRefusal(refusal);
             } catch (StoreDamagedException damage) {
-                LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
-                folder.quarantine().takeStore(folder.store());
+                mender.mendStore(damage);
             }
         }
         return openAsItIs(config, folder, host);
@@ -57,6 +51,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, List<Cl
     public void close() {
         try (var closing = new ResourceStack()) {
             closing.add(storage.log());
+            closing.add(lineageCopy);
             closing.add(storage.store());
             // Only so that the next start has nothing to replay.
             closing.add(storage.store()::flush);
@@ -74,24 +69,24 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, List<Cl
         try (var opened = new ResourceStack()) {
             Log log = opened.add(
                     Log.open(disk, lineage, LogLimits.of(config.logRetention().toMillis(), config.logMaxBytes())));
-            if (log.extent().oldest().isEmpty() && quarantine.onlyInStores().isEmpty()) {
-                // The logs have every write, and replaying them may need the room.
+            if (quarantine.crowdsTheDisk() && logsHaveEveryWrite(disk, log, quarantine, lineage)) {
+                // Replaying them may need the room.
                 quarantine.makeRoom();
             }
+            var lineageCopy = opened.add(new LineageCopy(new FileDisk(folder.store()), lineage));
             RocksStore store = opened.add(RocksStore.open(folder.store(), lineage));
             if (!lineage.knows(store.applied())) {
                 quarantine.awaitWrites(store.applied());
                 throw new StoreDamagedException("the store holds writes whose lineage is lost");
             }
+            lineageCopy.save();
+            store.beforeEachIngest(lineageCopy::save);
             if (config.replica().role() == Role.DEPOT) {
                 store.prepareSnapshots(PreparationPolicy.ofDepot(config.logRetention()));
             }
             var storage = new Storage(disk, lineage, log, store, quarantine.logs());
             var stored = new StoredReplica(
-                    Replica.open(settingsFor(config, folder), host, storage),
-                    storage,
-                    store,
-                    quarantine.onlyInStores());
+                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy);
             opened.keepOpen();
             return stored;
         }
@@ -104,15 +99,10 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, List<Cl
                 : given;
     }
 
-    private static void mendLog(DataFolder folder, LogDamagedException damage) throws IOException {
-        int repaired = ByteRepair.mend(new FileDisk(folder.log()));
-        if (repaired > 0) {
-            LOG.warn("{}; repaired {} wrong bytes, but check the disk", damage.getMessage(), repaired);
-        } else {
-            LOG.error("{}; setting the log aside, to take back what can be read", damage.getMessage());
-            // The new log gives the same positions to other writes.
-            Files.deleteIfExists(folder.runs());
-            folder.quarantine().takeLog(folder.log());
-        }
+    /** By reading them, since a fault in the store may not be the only one. */
+    private static boolean logsHaveEveryWrite(Disk disk, Log log, Quarantine quarantine, Lineage lineage) {
+        return log.extent().oldest().isEmpty()
+                && quarantine.onlyInStores(lineage).isEmpty()
+                && LogInspection.of(disk, lineage, _ -> {}).problems().isEmpty();
     }
 }

@@ -90,8 +90,9 @@ class OnlyCopyTest {
     }
 
     @Test
-    void aStoreWhoseLogHasGoneIsKeptUntilAnOperatorAcceptsTheLoss() throws Exception {
+    void aStoreWhoseLogAndLineageHaveGoneIsKeptUntilAnOperatorAcceptsTheLoss() throws Exception {
         FileTrees.delete(file("log"));
+        Files.delete(file("store/lineage"));
         try (var depot = depot()) {
             assertRestoring(depot);
         }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
@@ -84,6 +85,50 @@ class RecoveryFromDamageTest {
             String before = sendSomeAndKeepSome(depot, 40, 20_000);
             spoil(file("log/lineage"), 10);
             assertMendsTo(before, depot);
+        }
+    }
+
+    @Test
+    void theUnsentWritesInASoundStoreOutliveTheWholeLog() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String before = sendSomeAndKeepSome(depot, 2, 1L << 30);
+            FileTrees.delete(file("log"));
+            try (var _ = train(depot.listenAddress())) {
+                eventually("the depot has the unsent writes", () -> before.equals(export(depot)));
+            }
+        }
+    }
+
+    @Test
+    void aLostEndOfTheLogIsReportedAndMadeUpFor() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String before = sendSomeAndKeepSome(depot, 2, 1L << 30);
+            try (FileChannel segment = FileChannel.open(file(FIRST_SEGMENT), WRITE)) {
+                segment.truncate(segment.size() - 100);
+            }
+            assertMendsTo(before, depot);
+        }
+    }
+
+    /** Every read of a folder is refused, as one of a bad sector is. */
+    @Test
+    void aFileThatTheDiskWillNotReadPreventsNoStartButSeveralDo() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            String before = sendSomeAndKeepSome(depot, 2, 1L << 30);
+            for (String name : List.of("log/lineage", FIRST_SEGMENT)) {
+                Files.move(file(name), file(name + ".hidden"));
+                Files.createDirectory(file(name));
+            }
+            assertThrows(StartupException.class, () -> train(NOBODY));
+            assertFalse(Files.exists(file("salvage")));
+
+            Files.delete(file("log/lineage"));
+            Files.move(file("log/lineage.hidden"), file("log/lineage"));
+            assertFalse(problems().isEmpty());
+            try (var _ = train(depot.listenAddress())) {
+                eventually("the depot has the unsent writes", () -> before.equals(export(depot)));
+            }
+            assertTrue(Files.exists(file("salvage/0001-" + FIRST_SEGMENT)));
         }
     }
 

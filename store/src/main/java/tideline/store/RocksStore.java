@@ -254,6 +254,11 @@ public final class RocksStore implements Store {
         memtables.listen(listener);
     }
 
+    /** Runs this before anything more becomes durable here, on one thread at a time. */
+    public void beforeEachIngest(Runnable work) {
+        memtables.beforeEachIngest(work);
+    }
+
     /** Whether large batches of remote writes have come in the last moments. */
     public boolean isTakingBacklog() {
         return memtables.isTakingBacklog();

@@ -139,7 +139,8 @@ public final class Replica {
 
     /** Blocks while it replays the log into the store, so that the first reader sees every saved write. */
     public static Replica open(ReplicaSettings settings, Host host, Storage storage) {
-        StoreRecovery.run(storage, storage.log().resumeMillis(host.loop().wallMillis()));
+        StoreRecovery.run(
+                storage, settings.name(), storage.log().resumeMillis(host.loop().wallMillis()));
         return new Replica(settings, host, storage);
     }
 

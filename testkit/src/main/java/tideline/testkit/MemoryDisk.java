@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.ReadRefusedException;
 
 /** A disk for tests and the simulator that fails on request, as badly as {@link Disk} allows. Deterministic. */
 public final class MemoryDisk implements Disk {
@@ -62,6 +63,10 @@ public final class MemoryDisk implements Disk {
     /** From now on any read that takes in this byte fails, as on a bad sector. */
     public synchronized void refuseReadsAt(String name, long offset) {
         unreadable.put(existing(name), offset);
+    }
+
+    public synchronized void stopRefusingReads() {
+        unreadable.clear();
     }
 
     /** An independent disk that durably holds what this one shows. */
@@ -168,7 +173,7 @@ public final class MemoryDisk implements Disk {
         public byte[] read(long offset, int length) {
             synchronized (MemoryDisk.this) {
                 if (unreadable.get(inode) instanceof Long bad && bad >= offset && bad < offset + length) {
-                    throw new UncheckedIOException(new IOException("Input/output error"));
+                    throw new ReadRefusedException(new IOException("Input/output error"));
                 }
                 byte[] bytes = inode.visible().read((int) offset, length);
                 bytesRead += bytes.length;

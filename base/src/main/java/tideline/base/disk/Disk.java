@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One flat folder of files, real or simulated. Safe for use by several threads.
  *
  * <p>A crash may lose or tear whatever was written since a file's last {@link File#sync}, and undo whatever was
- * created, renamed or deleted since the last {@link #syncFolder}. Lack of room throws {@link DiskFullException}, and
- * any other failure {@link java.io.UncheckedIOException}.
+ * created, renamed or deleted since the last {@link #syncFolder}. Lack of room throws {@link DiskFullException}, a
+ * failed read {@link ReadRefusedException}, and any other failure {@link java.io.UncheckedIOException}.
  */
 public interface Disk {
     /** Ends the name of a file that {@link #replace} has not finished. */
@@ -39,6 +39,18 @@ public interface Disk {
         try (File file = openToRead(name)) {
             return file == null ? null : file.read(0, Math.toIntExact(file.size()));
         }
+    }
+
+    /** As {@link #readAll}, for a file that a replica can do without: one that is refused twice counts as missing. */
+    default byte @Nullable [] readIfAble(String name) {
+        for (int tries = 0; tries < 2; tries++) {
+            try {
+                return readAll(name);
+            } catch (ReadRefusedException _) {
+                // Many refusals pass.
+            }
+        }
+        return null;
     }
 
     /** Replaces a small file, durably. A crash leaves the old contents or the new. */

@@ -7,7 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -46,7 +48,7 @@ public final class FileDisk implements Disk {
         } catch (NoSuchFileException _) {
             return null;
         } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+            throw failedRead(failure);
         }
     }
 
@@ -96,6 +98,13 @@ public final class FileDisk implements Disk {
         }
     }
 
+    /** An interrupt, or a file's permissions, say nothing about the disk. */
+    private static UncheckedIOException failedRead(IOException failure) {
+        return failure instanceof ClosedChannelException || failure instanceof AccessDeniedException
+                ? new UncheckedIOException(failure)
+                : new ReadRefusedException(failure);
+    }
+
     private <T> T attempt(Io<T> io) {
         try {
             return io.run();
@@ -135,7 +144,7 @@ public final class FileDisk implements Disk {
                 }
                 return bytes;
             } catch (IOException failure) {
-                throw new UncheckedIOException(failure);
+                throw failedRead(failure);
             }
         }
 

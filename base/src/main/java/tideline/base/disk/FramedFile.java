@@ -1,7 +1,5 @@
 package tideline.base.disk;
 
-import java.io.UncheckedIOException;
-import java.nio.channels.ClosedChannelException;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
@@ -77,14 +75,12 @@ public final class FramedFile implements AutoCloseable {
         file.close();
     }
 
-    /** These files can all be made again, so a read that the disk refuses counts as damage. An interrupt does not. */
+    /** These files can all be made again, so a read that the disk refuses counts as damage. */
     private byte[] bytesAt(long offset, int length) {
         try {
             return file.read(offset, length);
-        } catch (UncheckedIOException failure) {
-            throw failure.getCause() instanceof ClosedChannelException
-                    ? failure
-                    : new MalformedException("the disk cannot read it: " + failure.getMessage());
+        } catch (ReadRefusedException refusal) {
+            throw new MalformedException("the disk cannot read it: " + refusal.getMessage());
         }
     }
 }

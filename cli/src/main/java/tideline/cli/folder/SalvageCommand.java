@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import tideline.log.SalvagedLog;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.server.offline.UnplacedWrites;
@@ -31,6 +32,7 @@ public final class SalvageCommand implements Callable<Integer> {
             // Not System.out, which would hide a full disk.
             var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
             System.err.printf("%,d writes%n", UnplacedWrites.print(folder, out));
+            folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
             return 0;
         }
     }

@@ -5,10 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -19,6 +21,8 @@ import tideline.sync.metadata.ReplicaMetadata;
  */
 public final class Quarantine {
     private static final String CONDEMNED = "DAMAGED";
+
+    private static final String UNLOGGED = "store-without-log";
 
     private final Path folder;
 
@@ -39,8 +43,9 @@ public final class Quarantine {
         take(log, "log");
     }
 
-    public void takeStore(Path store) throws IOException {
-        take(store, "store");
+    /** @param isLogged whether a log says what it holds. If not, nothing shows that all is back, and only an operator deletes it. */
+    public void takeStore(Path store, boolean isLogged) throws IOException {
+        take(store, isLogged ? "store" : UNLOGGED);
     }
 
     /** Records what a store holds, before it is set aside with no log to say so. */
@@ -49,21 +54,29 @@ public final class Quarantine {
         new FileDisk(folder).syncFolder();
     }
 
-    /** The writes that only the stores here had, on this disk. Reads every segment's head. */
-    public List<ClockMap> onlyInStores() {
-        return logs().stream().flatMap(log -> log.cutoff().stream()).toList();
+    /** The writes that only the stores here had, on this disk. Reads every segment. */
+    public List<ClockMap> onlyInStores(Lineage lineage) {
+        return logs().stream()
+                .map(log -> log.onlyInStore(lineage))
+                .filter(map -> !map.isEmpty())
+                .toList();
     }
 
-    /**
-     * Deletes the stores here if their successor needs the room. Even a damaged store may be the last copy of its
-     * writes, so the caller must know of another.
-     */
+    /** Whether a store here takes room that its successor needs. */
+    public boolean crowdsTheDisk() {
+        return setAside("store").stream().anyMatch(this::isInTheWay);
+    }
+
+    /** Deletes such stores. Even a damaged one may be the last copy of its writes, so the caller must know of another. */
     public void makeRoom() {
-        for (Path store : setAside("store")) {
-            if (FileTrees.sizeBytes(store) > new FileDisk(folder).usableBytes() / 2) {
-                FileTrees.delete(store);
-            }
-        }
+        setAside("store").stream().filter(this::isInTheWay).forEach(FileTrees::delete);
+    }
+
+    /** Oldest first. */
+    public List<Path> stores() {
+        return Stream.concat(setAside("store").stream(), setAside(UNLOGGED).stream())
+                .sorted()
+                .toList();
     }
 
     public boolean isEmpty() {
@@ -82,18 +95,22 @@ public final class Quarantine {
             return;
         }
         if (ReplicaMetadata.load(predecessors.getLast()) instanceof ReplicaMetadata metadata) {
-            metadata.forNewLog().save(log);
+            metadata.afterDamage().save(log);
         }
         new SalvagedLog(predecessors.getLast()).passLineageTo(log);
     }
 
-    /** Deletes everything, unless a log here still has writes that the replica lacks. Returns whether it is empty. */
+    /** Deletes everything, unless a log here still has writes that this disk or every other lacks. Returns whether it is empty. */
     public boolean clearIfSpent() {
-        if (logDisks().stream().anyMatch(Log::exists)) {
+        if (logDisks().stream().anyMatch(Log::exists) || !setAside(UNLOGGED).isEmpty()) {
             return false;
         }
         FileTrees.delete(folder);
         return true;
+    }
+
+    private boolean isInTheWay(Path store) {
+        return FileTrees.sizeBytes(store) > new FileDisk(folder).usableBytes() / 2;
     }
 
     private List<Disk> logDisks() {

@@ -7,12 +7,13 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.log.LineageCopy;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
-import tideline.log.SalvagedLog;
 import tideline.server.DataFolder;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreInspection;
@@ -33,13 +34,16 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         Disk disk = new FileDisk(folder.log());
         LogInspection log = inspectLog(disk, lineage, logProgress, problems);
         StoreInspection store = inspectStore(folder, lineage, storeProgress, problems);
+        LineageCopy.load(new FileDisk(folder.store()), lineage);
         if (log != null && store != null) {
             compare(log.extent().oldest(), store.map(), lineage, problems);
         }
-        if (disk.readAll(ReplicaMetadata.FILE) instanceof byte[] metadata && ReplicaMetadata.parse(metadata) == null) {
+        if (disk.list().contains(ReplicaMetadata.FILE) && ReplicaMetadata.load(disk) == null) {
             problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
-        if (!folder.quarantine().logs().stream().allMatch(SalvagedLog::isSpent)) {
+        var held = new CausalContext(
+                lineage, log == null ? ClockMap.EMPTY : log.extent().newest());
+        if (!folder.quarantine().logs().stream().allMatch(salvaged -> salvaged.isHeld(held))) {
             problems.add("a damaged log that was set aside has writes that are not back yet; see 'tideline salvage'");
         }
         return new Verification(
@@ -54,7 +58,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
             LogInspection log = LogInspection.of(disk, lineage, progress);
             log.problems().forEach(problem -> problems.add("log: " + problem));
             return log;
-        } catch (LogDamagedException damage) {
+        } catch (LogDamagedException | ReadRefusedException damage) {
             problems.add("log: " + damage.getMessage());
             return null;
         }

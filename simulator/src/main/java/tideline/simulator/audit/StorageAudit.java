@@ -59,6 +59,12 @@ public final class StorageAudit {
         return belowCutoff;
     }
 
+    /** Those below the cutoff, and those that a test has damaged in the log. */
+    public WriteSet unservable() {
+        ClockMap oldest = log.servable().oldest();
+        return oldest.equals(log.extent().oldest()) ? belowCutoff : ledger.claimedBy(oldest);
+    }
+
     public WriteSet inLog() {
         return inLog;
     }

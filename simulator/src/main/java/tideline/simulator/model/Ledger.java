@@ -6,12 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Key;
-import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.merge.RecordState;
 import tideline.sync.model.Role;
@@ -100,22 +98,6 @@ public final class Ledger {
 
     public WriteSet pastOf(int number) {
         return entries.get(number).past();
-    }
-
-    /**
-     * Nothing says what a gap in a log's newest segment held. So from now on these writes need follow only their clocks'
-     * earlier ticks and the values that they replace, as docs/limits.md says.
-     */
-    public void excuseUnrelatedPast(WriteSet writes) {
-        writes.numbers().forEach(number -> {
-            Entry entry = entries.get(number);
-            Stream<Tag> replaced = entry.write().replaces().stream().map(Replaced::tag);
-            WriteSet related = claimedBy(
-                    Stream.concat(Stream.of(entry.write().tag()), replaced).toList());
-            entries.set(
-                    number,
-                    new Entry(entry.write(), entry.writer(), entry.past().within(related)));
-        });
     }
 
     public WriteSet writtenBy(String writer, WriteSet among) {

@@ -1,12 +1,12 @@
 package tideline.simulator.world;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.log.SalvagedLog;
 import tideline.simulator.audit.StoreImage;
-import tideline.simulator.model.Ledger;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.testkit.MemoryDisk;
@@ -40,27 +40,30 @@ public record DiskImage(
     }
 
     /** Zeroes some bytes of the log, and sets it aside as a server does that meets such damage when it starts. */
-    DiskImage withLogDamaged(Ledger ledger, RandomGenerator random) {
+    DiskImage withLogDamaged(RandomGenerator random) {
         List<String> segments = disk.list().stream()
                 .filter(name -> name.matches("[0-9]+\\.(log|packed)"))
                 .toList();
         if (segments.isEmpty()) {
             return this;
         }
-        MemoryDisk damaged = disk.copy();
         int fromEnd = random.nextInt(1 + random.nextInt(segments.size()));
-        try (Disk.File segment = damaged.open(segments.get(segments.size() - 1 - fromEnd))) {
-            // Mostly near the end, where the writes are that few others have.
-            long last = Math.max(0, segment.size() - ZEROED_BYTES);
-            segment.write(last - random.nextLong(1 + random.nextLong(1 + last)), new byte[ZEROED_BYTES]);
-            segment.sync();
-        }
-        if (fromEnd == 0) {
-            ledger.excuseUnrelatedPast(held);
-        }
+        return withLogDamaged(damaged -> {
+            try (Disk.File segment = damaged.open(segments.get(segments.size() - 1 - fromEnd))) {
+                // Mostly near the end, where the writes are that few others have.
+                long last = Math.max(0, segment.size() - ZEROED_BYTES);
+                segment.write(last - random.nextLong(1 + random.nextLong(1 + last)), new byte[ZEROED_BYTES]);
+                segment.sync();
+            }
+        });
+    }
+
+    DiskImage withLogDamaged(Consumer<MemoryDisk> damage) {
+        MemoryDisk damaged = disk.copy();
+        damage.accept(damaged);
         MemoryDisk successor = new MemoryDisk();
         if (ReplicaMetadata.load(damaged) instanceof ReplicaMetadata metadata) {
-            metadata.forNewLog().save(successor);
+            metadata.afterDamage().save(successor);
         }
         new SalvagedLog(damaged).passLineageTo(successor);
         return new DiskImage(

@@ -98,7 +98,7 @@ final class WireTap {
         process.storageAudit().check();
         if (verdict.kind() == Verdict.Kind.BELOW_CUTOFF) {
             Violation.unless(
-                    !requesterHolds.containsAll(process.storageAudit().belowCutoff()), "a possible delta was refused");
+                    !requesterHolds.containsAll(process.storageAudit().unservable()), "a possible delta was refused");
         }
         shared = process.held().within(requesterHolds);
         int missing = process.held().minus(requesterHolds).size();

@@ -59,6 +59,7 @@ public final class MemtableSet implements AutoCloseable {
     private volatile boolean closed;
     private volatile StoreListener listener = StoreListener.NONE;
     private volatile @Nullable FlushSpool spool;
+    private volatile Runnable beforeIngest = () -> {};
 
     public MemtableSet(RocksDatabase database, Lineage lineage, WorkerPool workers, StoreHost host) {
         this.host = host;
@@ -125,6 +126,10 @@ public final class MemtableSet implements AutoCloseable {
     /** Offers it the rows of every flush from now on. */
     public void spoolTo(FlushSpool copies) {
         spool = copies;
+    }
+
+    public void beforeEachIngest(Runnable work) {
+        beforeIngest = work;
     }
 
     public void noteBacklog() {
@@ -293,6 +298,7 @@ public final class MemtableSet implements AutoCloseable {
     }
 
     private void ingest(StagedFiles staging, AppliedMaps label, BiFunction<StoreState, DiskView, StoreState> change) {
+        beforeIngest.run();
         hasBlobs = hasBlobs || staging.hasBlobs();
         database.ingest(staging, label.toLabel(hasBlobs));
         DiskView before = contents().disk().rows();

@@ -254,7 +254,7 @@ public final class Outbound {
     private void judge(Judging judging) {
         Request request = judging.request();
         CausalContext held = judging.held();
-        LogExtent extent = env.log().extent();
+        LogExtent extent = env.log().servable();
         if (judging.inquiry() == Inquiry.NOT_MADE) {
             List<Tag> doubtful = doubtfulHeads(request, held, extent.newest());
             if (!doubtful.isEmpty()) {

@@ -1,68 +1,83 @@
 package tideline.sync.commit;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.log.SalvagedLog;
 import tideline.record.block.Block;
+import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 
 /**
- * Takes back the writes in logs that were set aside after damage, as if a peer had sent them. Some may be this
- * replica's own and exist nowhere else, so it stays restoring until all that can be placed are readable.
+ * Takes back the writes in logs that were set aside after damage, as if a peer had sent them, and knows which are still
+ * missing. Some may exist nowhere else, so a set-aside log is deleted only once another disk holds it.
  */
 public final class Salvager {
+    private static final long READ_AGAIN_MILLIS = 60_000;
+
+    /** How the set-aside logs stand against the new one. */
+    private record Survey(ClockMap known, boolean isHeld, boolean hasWaiting, boolean hasUnprinted, boolean isSpent) {}
+
+    private record Offer(List<Block> blocks, Survey survey) {}
+
     private final Environment env;
     private final GroupCommitter committer;
     private final Applier applier;
     private final Confirmations confirmations;
+    private final List<SalvagedLog> logs;
+    private final List<SalvagedLog> unprinted;
+    private Survey survey;
     private long placedThrough;
+    private long readAgainMillis;
     private boolean busy;
-    private boolean spent;
     private boolean pending;
 
-    private record Offer(List<Block> blocks, boolean spent) {}
-
+    /** Blocks on the disk, if any log has been set aside. */
     public Salvager(Environment env, GroupCommitter committer, Applier applier, Confirmations confirmations) {
         this.env = env;
         this.committer = committer;
         this.applier = applier;
         this.confirmations = confirmations;
-        this.spent = env.storage().salvage().stream().allMatch(SalvagedLog::isSpent);
-        this.pending = !spent;
+        this.logs = env.storage().salvage();
+        this.unprinted = logs.stream().filter(log -> !log.wasPrinted()).toList();
+        this.survey = survey(env.causalContext(env.newest()));
+        this.pending = !survey.isHeld();
+        this.readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
     }
 
+    /** Whether it is still placing what can be placed. */
     public boolean isPending() {
         return pending;
     }
 
-    /** The writes that the logs which were set aside name, held again or not. */
+    /** The writes that the logs which were set aside name, held again or not. The lineage may not know their clocks. */
     public ClockMap known() {
-        return ClockMap.EMPTY;
+        return survey.known();
     }
 
     /** This replica's own among those. */
     public ClockMap ownKnown() {
-        return ClockMap.EMPTY;
+        return confirmations.ownPartOf(survey.known());
     }
 
     /** Whether some intact writes there have yet to be placed. */
     public boolean holdsWaitingWrites() {
-        return !spent;
+        return survey.hasWaiting();
     }
 
     /** Likewise, leaving out those that {@code tideline salvage} has printed. */
     public boolean holdsUnprintedWrites() {
-        return !spent;
+        return survey.hasUnprinted();
     }
 
-    /** Whether every write that the replica is known to have held before the damage is readable again. */
+    /** Whether every write that the replica held before the damage is proven to be readable again. */
     public boolean isComplete() {
-        return spent && applier.hasApplied(placedThrough);
+        return survey.isHeld() && applier.hasApplied(placedThrough);
     }
 
     /**
@@ -71,39 +86,73 @@ public final class Salvager {
      * @param replaceable what linked peers hold, if the room that it takes here is wanted for their snapshot
      */
     public void tick(boolean caughtUp, Supplier<List<CausalContext>> replaceable) {
-        if (busy || (spent && !pending)) {
+        if (busy || (survey.isSpent() && !pending)) {
             return;
         }
         busy = true;
         LogExtent extent = env.log().extent();
         CausalContext held = env.causalContext(extent.newest());
-        List<CausalContext> heldElsewhere = replaceable.get();
-        env.loop().offload(Lane.UPKEEP, () -> nextOffer(held, caughtUp, heldElsewhere), offer -> {
-            busy = false;
-            if (offer.spent() && !spent) {
-                spent = true;
-                placedThrough = extent.end();
+        List<CausalContext> heldByPeers = replaceable.get();
+        Predicate<ClockMap> isOnAnotherDisk = onAnotherDisk();
+        boolean readsAgain = env.nowMillis() >= readAgainMillis;
+        readAgainMillis = readsAgain ? env.nowMillis() + READ_AGAIN_MILLIS : readAgainMillis;
+        Supplier<Offer> work = () -> {
+            for (SalvagedLog log : logs) {
+                if (readsAgain) {
+                    log.readRefusedAgain();
+                }
+                DiskRoom.suffices(() -> {
+                    heldByPeers.forEach(log::giveWay);
+                    log.deleteIfSafe(held, isOnAnotherDisk);
+                });
             }
-            if (!offer.blocks().isEmpty()) {
-                place(offer.blocks(), caughtUp);
-            } else if (pending && (caughtUp || spent) && applier.hasApplied(placedThrough)) {
-                pending = false;
-                env.report(new ReplicaEvent.Salvaged(spent));
-                env.changed();
-            }
-        });
+            return new Offer(nextBlocks(held), survey(held));
+        };
+        env.loop().offload(Lane.UPKEEP, work, offer -> onOffer(offer, extent.end(), caughtUp));
     }
 
-    private Offer nextOffer(CausalContext held, boolean caughtUp, List<CausalContext> heldElsewhere) {
-        List<SalvagedLog> logs = env.storage().salvage();
-        for (SalvagedLog log : logs) {
-            heldElsewhere.forEach(log::giveWay);
-            List<Block> blocks = log.next(held, caughtUp);
-            if (!blocks.isEmpty()) {
-                return new Offer(blocks, false);
-            }
+    private void onOffer(Offer offer, long logEnd, boolean caughtUp) {
+        busy = false;
+        if (!offer.survey().equals(survey)) {
+            placedThrough = survey.isHeld() ? placedThrough : logEnd;
+            survey = offer.survey();
+            env.changed();
         }
-        return new Offer(List.of(), logs.stream().allMatch(SalvagedLog::isSpent));
+        if (!offer.blocks().isEmpty()) {
+            place(offer.blocks(), caughtUp);
+        } else if (pending && (caughtUp || survey.isHeld()) && applier.hasApplied(placedThrough)) {
+            pending = false;
+            env.report(new ReplicaEvent.Salvaged(survey.isHeld()));
+            env.changed();
+        }
+    }
+
+    /** For a lane to ask. Others' writes came from another disk, unless that was a neighbour's, which relies on this one. */
+    private Predicate<ClockMap> onAnotherDisk() {
+        if (env.settings().hasNeighbours()) {
+            return env.causalContext(confirmations.heldByDepots())::covers;
+        }
+        CausalContext confirmed = env.causalContext(confirmations.confirmed());
+        return writes -> confirmed.covers(confirmations.ownPartOf(writes));
+    }
+
+    private List<Block> nextBlocks(CausalContext held) {
+        return logs.stream()
+                .map(log -> log.next(held))
+                .filter(blocks -> !blocks.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private Survey survey(CausalContext held) {
+        return new Survey(
+                logs.stream()
+                        .map(SalvagedLog::known)
+                        .reduce(ClockMap.EMPTY, (one, other) -> one.join(other, env.lineage())),
+                logs.stream().allMatch(log -> log.isHeld(held)),
+                logs.stream().anyMatch(log -> log.hasUnplaced(held)),
+                unprinted.stream().anyMatch(log -> log.hasUnplaced(held)),
+                logs.stream().allMatch(SalvagedLog::isSpent));
     }
 
     private void place(List<Block> blocks, boolean caughtUp) {

@@ -295,7 +295,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
         long limit = followsBroadcast ? Math.min(stop, broadcast.nextBatch(from)) : stop;
         int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes();
-        return () -> env.log().read(from, limit, held, bytes);
+        return () -> env.log().readAroundDamage(from, limit, held, bytes);
     }
 
     private void onRead(BlockPacker.Batch batch, long end) {

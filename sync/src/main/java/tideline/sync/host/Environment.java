@@ -79,9 +79,9 @@ public record Environment(
         return log().extent().newest();
     }
 
-    /** Whether whoever holds this lacks writes that have left the log, so that only a snapshot can help. */
+    /** Whether whoever holds this lacks writes that the log no longer has, or cannot read, so that only a snapshot can help. */
     public boolean isBelowCutoff(CausalContext held) {
-        return !held.covers(log().extent().oldest());
+        return !log().canServe(held);
     }
 
     public CausalContext causalContext(ClockMap map) {

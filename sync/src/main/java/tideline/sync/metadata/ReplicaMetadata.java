@@ -40,7 +40,7 @@ public record ReplicaMetadata(
 
     /** Null if it is missing or damaged. */
     public static @Nullable ReplicaMetadata load(Disk disk) {
-        return parse(disk.readAll(FILE));
+        return parse(disk.readIfAble(FILE));
     }
 
     /** Null if the file's bytes are damaged. */

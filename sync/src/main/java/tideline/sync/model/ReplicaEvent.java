@@ -113,12 +113,16 @@ public sealed interface ReplicaEvent {
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
             case LogDamaged(var through, var repaired) ->
-                "the log was damaged before position %d, and %s"
-                        .formatted(through, repaired ? "is repaired" : "will be cut there; check the disk");
+                "the log was damaged or unreadable before position %d, and %s"
+                        .formatted(
+                                through,
+                                repaired
+                                        ? "is repaired"
+                                        : "peers that lack those writes will get a snapshot; check the disk");
             case Salvaged(var complete) ->
                 complete
                         ? "every write that could be read from the damaged log is back"
-                        : "some writes in the damaged log wait for one that no peer has sent; see 'tideline salvage'";
+                        : "the damaged log had writes that no peer has sent back, and any after them wait; see 'tideline salvage'";
             case LineageDamaged(var rewritten) ->
                 "the lineage's file was damaged, and %s; check the disk"
                         .formatted(rewritten ? "is rewritten" : "there is no room to rewrite it");

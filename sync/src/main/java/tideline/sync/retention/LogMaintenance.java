@@ -15,7 +15,7 @@ import tideline.sync.model.ReplicaEvent;
 
 /** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, repacks and mends it. */
 public final class LogMaintenance {
-    private static final long RETRY_MILLIS = 500;
+    private static final long READ_AGAIN_MILLIS = 60_000;
 
     /** A depot's blocks go over many slow links, so it packs them as tightly as it can. */
     private static final int DEPOT_BLOCK_WRITES = Block.MAX_WRITES / 2;
@@ -30,11 +30,13 @@ public final class LogMaintenance {
     private boolean flushWanted;
     private boolean maintaining;
     private boolean working;
+    private long readAgainMillis;
 
     public LogMaintenance(Environment env, LogLeases leases, Confirmations confirmations) {
         this.env = env;
         this.leases = leases;
         this.confirmations = confirmations;
+        this.readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
     }
 
     /**
@@ -59,38 +61,35 @@ public final class LogMaintenance {
             Runnable maintain = () -> log.maintain(wallMillis);
             env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(maintain), _ -> maintaining = false);
         }
+        if (env.nowMillis() >= readAgainMillis && log.hasRefusedReads()) {
+            readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
+            env.loop().offload(Lane.UPKEEP, log::readRefusedAgain);
+        }
         work();
     }
 
     /**
-     * Repairs the log, or else cuts it past the damage, so that peers which lack those writes get a snapshot.
+     * Repairs the log, or else has it note what it cannot serve, so that peers which lack those writes get a snapshot.
      *
-     * @param then runs once a read will no longer meet the damage
+     * @param then runs once a stream will no longer meet the damage
      */
     public void mend(LogRead.Damaged damage, Runnable then) {
         env.loop().offload(Lane.UPKEEP, () -> env.log().repair(damage), repaired -> {
-            env.report(new ReplicaEvent.LogDamaged(damage.through(), repaired));
-            if (repaired) {
-                then.run();
-            } else {
-                discard(damage, then);
-            }
+            onDamage(damage.through(), repaired);
+            then.run();
         });
+    }
+
+    /** What cannot be read back from the log is only in the store's memory, until that is flushed. */
+    public void onDamage(long through, boolean repaired) {
+        env.report(new ReplicaEvent.LogDamaged(through, repaired));
+        flushWanted |= !repaired;
+        env.changed();
     }
 
     /** @param then is told whether the lineage's file could be written again */
     public void mendLineage(Consumer<Boolean> then) {
         env.loop().offload(Lane.COMMIT, env.log()::rewriteLineage, then);
-    }
-
-    /** For damage that is beyond repair. */
-    public void discard(LogRead.Damaged damage, Runnable then) {
-        env.log().discard(damage, this::isFlushed);
-        if (env.log().extent().start() >= damage.through()) {
-            then.run();
-        } else {
-            env.loop().schedule(RETRY_MILLIS, () -> discard(damage, then));
-        }
     }
 
     private boolean mayEverDrop(ClockMap segmentEnd) {

@@ -44,7 +44,7 @@ public final class Reclaimer {
     public Reclaimer(Environment env) {
         this.env = env;
         afterMillis = env.settings().reclaimAfterMillis();
-        checkpoints = ReclaimCheckpoints.parse(env.storage().disk().readAll(FILE));
+        checkpoints = ReclaimCheckpoints.parse(env.storage().disk().readIfAble(FILE));
         runningOffsetMillis = checkpoints.savedMillis() - env.nowMillis();
         // A store that was rebuilt after damage may hold less than it did.
         CausalContext applied = env.causalContext(env.store().applied());

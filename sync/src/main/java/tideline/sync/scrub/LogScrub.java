@@ -1,7 +1,6 @@
 package tideline.sync.scrub;
 
 import java.util.Optional;
-import tideline.log.LogRead;
 import tideline.log.SegmentCheck;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -53,12 +52,9 @@ final class LogScrub {
     private long onChecked(SegmentCheck check) {
         lastSegment = check.segment();
         checkedBytes += check.sizeBytes();
-        if (check.condition() != SegmentCheck.Condition.SOUND) {
+        if (check.condition() != SegmentCheck.Condition.SOUND && !check.wasKnown()) {
             faults++;
-            env.report(new ReplicaEvent.LogDamaged(check.end(), check.condition() == SegmentCheck.Condition.REPAIRED));
-        }
-        if (check.condition() == SegmentCheck.Condition.DAMAGED) {
-            logMaintenance.discard(new LogRead.Damaged(check.end()), env::changed);
+            logMaintenance.onDamage(check.end(), check.condition() == SegmentCheck.Condition.REPAIRED);
         }
         return check.sizeBytes() + (check.end() > passEnd ? endPass() : 0);
     }

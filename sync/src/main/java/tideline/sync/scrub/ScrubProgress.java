@@ -19,7 +19,7 @@ record ScrubProgress(@Nullable Key scrubbed, @Nullable Key compared, long comple
 
     static ScrubProgress load(Disk disk) {
         return ChecksummedFile.parse(
-                        disk.readAll(FILE),
+                        disk.readIfAble(FILE),
                         in -> new ScrubProgress(KeyInterval.readBound(in), KeyInterval.readBound(in), in.signedLong()))
                 .orElse(NONE);
     }

@@ -34,8 +34,7 @@ public final class FeedEpochs {
     /** Notes a new run. Call it before anything is appended to the log. */
     public static FeedEpochs begin(Path path, long id, long logEnd) throws IOException {
         try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE)) {
-            ByteBuffer before = ByteBuffer.allocate(FILE_BYTES);
-            file.read(before, 0);
+            ByteBuffer before = readOrBlank(file);
             ByteBuffer after = ByteBuffer.allocate(FILE_BYTES);
             if (before.getLong(0) == checksum(before)) {
                 after.put(FIRST + ENTRY_BYTES, before, FIRST, FILE_BYTES - FIRST - ENTRY_BYTES);
@@ -63,6 +62,16 @@ public final class FeedEpochs {
             }
         }
         return false;
+    }
+
+    private static ByteBuffer readOrBlank(FileChannel file) {
+        ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
+        try {
+            file.read(bytes, 0);
+        } catch (IOException _) {
+            // As if it were torn. Writing the whole sector again makes a disk replace it.
+        }
+        return bytes;
     }
 
     private static long checksum(ByteBuffer file) {

@@ -107,7 +107,8 @@ class SnapshotChainTest extends Script {
         Runnable arrive = fleet.network().isolate(train);
         putRecords(train, records);
         train.process().store().flush();
-        train.damageLog();
+        train.damageLog(
+                log -> log.list().stream().filter(name -> name.startsWith("0")).forEach(log::delete));
         train.start();
         fleet.runFor(ofSeconds(1));
         return arrive;

@@ -112,6 +112,7 @@ class BoundsTest extends Script {
                 // A depot also keeps its view of the fleet, which must not have grown with the tunnels.
                 assertTrue(files.remove("fleet") && machine.disk().readAll("fleet").length < 300);
             }
+            assertTrue(files.remove("open-spans") && machine.disk().sizeOf("open-spans") < 2_000);
             assertTrue(files.size() <= 4, files::toString);
         }
     }

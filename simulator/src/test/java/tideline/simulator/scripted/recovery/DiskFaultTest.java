@@ -80,7 +80,7 @@ class DiskFaultTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void widerDamageIsCutOutAndTheGapFilledByASnapshot() {
+    void widerDamageIsMadeUpForByASnapshot() {
         damageWhatTheTrainLacks(20);
 
         finish();

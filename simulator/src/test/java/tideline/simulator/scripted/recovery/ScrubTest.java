@@ -80,16 +80,17 @@ class ScrubTest extends Script {
     }
 
     @RepeatedTest(1)
-    void aSegmentBeyondRepairIsCutFromTheLog() {
+    void aSegmentBeyondRepairIsKeptAndNotServed() {
         fleet.runFor(ofSeconds(2));
         String segment = depot.disk().list().getFirst();
         spoil(depot, segment, depot.disk().sizeOf(segment) / 2);
 
-        fleet.runUntil(() -> !depot.disk().list().contains(segment));
+        fleet.runUntil(() -> scrubOf(depot).logFaults() == 1);
 
         fleet.addTrain("train-2", "depot-1");
         finish();
         assertEquals(1, snapshotsInstalled());
+        assertTrue(depot.disk().list().contains(segment));
     }
 
     @RepeatedTest(SEEDS)

@@ -23,7 +23,7 @@ final class IdleTime {
 
     IdleTime(Environment env) {
         this.env = env;
-        savedSteps = ChecksummedFile.parse(env.storage().disk().readAll(FILE), in -> in.upTo(Integer.MAX_VALUE))
+        savedSteps = ChecksummedFile.parse(env.storage().disk().readIfAble(FILE), in -> in.upTo(Integer.MAX_VALUE))
                 .orElse(0L);
         sinceMillis = env.nowMillis() - savedSteps * STEP_MILLIS;
     }

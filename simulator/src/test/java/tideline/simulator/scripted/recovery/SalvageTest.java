@@ -1,0 +1,158 @@
+package tideline.simulator.scripted.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.sync.model.SyncTuning;
+import tideline.testkit.MemoryDisk;
+
+/** A train's log is damaged in a tunnel, inside a write of its depot's that its own unsent writes follow. */
+class SalvageTest extends Script {
+    private static final String SEGMENT = "000000000001.log";
+
+    private Machine near;
+    private Machine far;
+    private Machine train;
+    private long closureOffset;
+    private Runnable leaveTunnel;
+
+    @BeforeEach
+    void addFleet() {
+        fleet.limitLogs(new LogLimits(Long.MAX_VALUE / 4, 1 << 30, 20_000));
+        fleet.tune(new SyncTuning(10, 500, 500, 0, 8, 2, 45_000, 100_000));
+        List<Machine> depots = addDepots(3);
+        near = depots.getFirst();
+        far = depots.getLast();
+        train = fleet.addTrain("train-1", "depot-1", "depot-3");
+        fleet.converge();
+    }
+
+    @RepeatedTest(SEEDS)
+    void unsentWritesThatTheStoreHasFlushedStillTravelByDelta() {
+        readClosureAndWriteInTunnel();
+        train.process().store().flush();
+        train.damageLog(this::spoilClosure);
+        train.start();
+
+        finish();
+        assertEquals(0, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void soDoThoseOfASegmentThatTheScrubFindsDamaged() {
+        readClosureAndWriteInTunnel();
+        haveScrubMeetTheDamage();
+
+        finish();
+        assertEquals(0, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSecondFaultInTheStoreLosesNothingAfterAStartHasMetTheFirst() {
+        readClosureAndWriteInTunnel();
+        train.process().store().flush();
+        train.damageLog(this::spoilClosure);
+        train.start();
+        fleet.runFor(ofSeconds(5));
+
+        train.loseStore();
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norAfterTheScrubHas() {
+        readClosureAndWriteInTunnel();
+        haveScrubMeetTheDamage();
+
+        train.loseStore();
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aPowerCutAtAnyPointOfTheStartLosesNothingAndCostsNoSnapshot() {
+        for (int operations = 0; operations < 30; operations++) {
+            startAfresh();
+            addFleet();
+            readClosureAndWriteInTunnel();
+            train.process().store().flush();
+            train.damageLog(this::spoilClosure);
+            train.cutPowerAfter(operations);
+            train.start();
+            fleet.runFor(ofSeconds(4));
+
+            finish();
+            assertEquals(0, snapshotsInstalled());
+        }
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWriteWaitsForOneThatItsAuthorHadReadThoughADepotBeyondAPartitionHasGivenAllItHas() {
+        fleet.network().separate(near, far);
+        fleet.network().separate(near, fleet.at("depot-2"));
+        readClosureAndWriteInTunnel();
+        train.damageLog(this::spoilClosure);
+        train.loseStore();
+        train.start();
+        fleet.network().separate(train, near);
+        leaveTunnel.run();
+        fleet.runFor(ofSeconds(40));
+
+        assertNull(read(train, "work"));
+        assertNull(read(far, "work"));
+        fleet.endFaults();
+        runUntilCaughtUp(far);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSectorThatTheDiskRefusesStopsNoDepotAndIsServedOnceItAnswers() {
+        for (int batch = 0; batch < 400; batch++) {
+            save(near, 3);
+        }
+        fleet.converge();
+        String first = near.disk().list().getFirst();
+        near.disk().refuseReadsAt(first, near.disk().sizeOf(first) / 2);
+        fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        assertEquals(1, snapshotsInstalled());
+
+        near.disk().stopRefusingReads();
+        fleet.runFor(ofSeconds(65));
+        fleet.addTrain("train-3", "depot-1");
+        finish();
+        assertEquals(1, snapshotsInstalled());
+    }
+
+    private void readClosureAndWriteInTunnel() {
+        Runnable rejoin = fleet.network().separate(train, far);
+        closureOffset = train.process().log().extent().sizeBytes();
+        save(near, Op.PUT, Merge.KEEP, "closure", Field.of("line", "1"));
+        runUntilCaughtUp(train);
+        leaveTunnel = fleet.network().isolate(train);
+        rejoin.run();
+        save(train, Op.PUT, Merge.KEEP, "work", Field.of("under", "1"));
+    }
+
+    private void haveScrubMeetTheDamage() {
+        spoilClosure(train.disk());
+        while (train.process().log().extent().sizeBytes() < 45_000) {
+            save(train, 3);
+        }
+        fleet.runUntil(() -> train.status().scrub().logFaults() > 0);
+        fleet.runFor(ofSeconds(5));
+    }
+
+    private void spoilClosure(MemoryDisk log) {
+        log.open(SEGMENT).write(closureOffset, new byte[16]);
+    }
+}
