@@ -1,6 +1,6 @@
 # C5. Valid PUTs put the sender in a crash loop
 
-Status: open
+Status: mended
 
 Scripts: `joined-blocks-outgrow-a-frame`
 
@@ -11,15 +11,17 @@ Valid PUTs put the sender in a crash loop. `joined-blocks-outgrow-a-frame`
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A stream reads a megabyte of log and packs it again. Text that repeats within one value packs a hundred times better alone than in a column beside others, so the message
+outgrew a frame, and `LinkFrames.encode` threw on the loop. Cutting held writes out of many such blocks did the same.
 
 ## Mend
 
-Not tried yet.
+`Blocks.join` gives up as soon as its result is larger than what it was given, and returns the blocks as they were. That holds for streams, the live broadcast and the log's repacking.
+Blocks that must be cut cannot go as they are, so `BlockPacker` takes only as many as could come to 16 MB at worst, and leaves the rest to the next message. One block alone always fits a frame.
 
 ## Test
 
-None yet but its scripts.
+`LargeMessagesTest` fails without the mend. `BlockPackerTest` covers blocks that must be cut. `joined-blocks-outgrow-a-frame` passes in all three modes.
 
 ## Attack
 
@@ -27,4 +29,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A join that is given up wastes the packing of one block. A stretch that goes in several messages is read from the log once for each.

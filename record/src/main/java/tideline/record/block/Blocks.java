@@ -24,6 +24,10 @@ public final class Blocks {
         return blocks.stream().mapToLong(Block::writeCount).sum();
     }
 
+    public static long sizeBytes(List<Block> blocks) {
+        return blocks.stream().mapToLong(block -> block.bytes().length).sum();
+    }
+
     /**
      * Packs writes into as few blocks as hold them.
      *
@@ -47,7 +51,10 @@ public final class Blocks {
         return blocks;
     }
 
-    /** Makes a few large blocks from many small consecutive ones, which were encoded here or have been verified. */
+    /**
+     * Makes a few large blocks from many small consecutive ones, which were encoded here or have been verified. Some text
+     * packs far better apart. Such blocks come back as they are, so the result never has more bytes than they had.
+     */
     public static List<Block> join(List<Block> blocks) {
         return repack(blocks, writeCount(blocks), _ -> 0);
     }
@@ -75,6 +82,7 @@ public final class Blocks {
         LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
         List<Block> packed = new ArrayList<>();
         long left = wanted;
+        long mostBytes = wanted == writeCount(blocks) ? sizeBytes(blocks) : Long.MAX_VALUE;
         BlockBuilder builder = new BlockBuilder(left);
         for (Block block : blocks) {
             block.ranges().openings().forEach(opening -> openings.put(opening.id(), opening));
@@ -83,6 +91,9 @@ public final class Blocks {
                 if (decoded.tick(row) > heldTickOf.applyAsLong(decoded.clock(row))) {
                     while (!builder.offer(decoded, row)) {
                         pack(builder.build(openingOf), packed);
+                        if (sizeBytes(packed) > mostBytes) {
+                            return List.copyOf(blocks);
+                        }
                         builder = new BlockBuilder(left);
                     }
                     left--;
@@ -90,7 +101,7 @@ public final class Blocks {
             }
         }
         pack(builder.build(openingOf), packed);
-        return packed;
+        return sizeBytes(packed) > mostBytes ? List.copyOf(blocks) : packed;
     }
 
     /** Only packing tells how well text packs. If it packs badly, the batch is cut into smaller ones. */

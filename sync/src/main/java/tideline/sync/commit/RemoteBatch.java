@@ -3,6 +3,7 @@ package tideline.sync.commit;
 import java.util.List;
 import java.util.function.Consumer;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 
 /**
  * Verified blocks from a peer, on their way into the log.
@@ -24,6 +25,6 @@ public record RemoteBatch(Origin origin, List<Block> blocks, boolean backlog, Co
     public record Rejected(String reason) implements Outcome {}
 
     long sizeBytes() {
-        return blocks.stream().mapToLong(block -> block.bytes().length).sum();
+        return Blocks.sizeBytes(blocks);
     }
 }

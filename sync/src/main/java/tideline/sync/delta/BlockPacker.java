@@ -26,17 +26,49 @@ record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean bet
     private static final int LARGE_BYTES = 64 << 10;
     private static final int LARGE_RAW_BYTES = 1 << 20;
 
-    /** @param wasTiny whether the blocks were all tiny as they were stored */
-    record Batch(LogRead read, ClockMap ownWrites, boolean wasTiny) {}
+    /** The most that several blocks may come to in one message, however they pack. One alone always fits a frame. */
+    private static final int MOST_MESSAGE_BYTES = Block.MAX_BYTES / 2;
+
+    /**
+     * @param wasTiny whether the blocks were all tiny as they were stored
+     * @param isPartial whether some of what was read is left for the next message
+     */
+    record Batch(LogRead read, ClockMap ownWrites, boolean wasTiny, boolean isPartial) {}
 
     /** Packs what a read found, and adds it to what the peer holds. */
     Batch pack(LogRead read, CausalContext held, Confirmations confirmations) {
         if (!(read instanceof LogRead.Found(var stored, long next))) {
-            return new Batch(read, ClockMap.EMPTY, false);
+            return new Batch(read, ClockMap.EMPTY, false, false);
         }
-        List<Block> blocks = pack(stored, held);
+        int fitting = countFitting(stored, held);
+        List<Block> blocks = pack(stored.subList(0, fitting), held);
         blocks.forEach(block -> held.add(block.ranges()));
-        return new Batch(new LogRead.Found(blocks, next), confirmations.ownPartOf(blocks), ReadSize.areTiny(stored));
+        return new Batch(
+                new LogRead.Found(blocks, next),
+                confirmations.ownPartOf(blocks),
+                ReadSize.areTiny(stored),
+                fitting < stored.size());
+    }
+
+    /** A block that is cut must be packed again, and nothing but its decoded size bounds what comes of that. */
+    static int countFitting(List<Block> blocks, CausalContext held) {
+        long bytes = 0;
+        long rawBytes = 0;
+        boolean cutsAny = false;
+        for (int i = 0; i < blocks.size(); i++) {
+            Block block = blocks.get(i);
+            long overlap = held.overlap(block.ranges());
+            if (overlap < block.writeCount()) {
+                boolean isFirst = bytes == 0;
+                bytes += block.bytes().length;
+                rawBytes += block.rawBytes();
+                cutsAny |= overlap > 0;
+                if (!isFirst && bytes + (cutsAny ? rawBytes : 0) > MOST_MESSAGE_BYTES) {
+                    return i;
+                }
+            }
+        }
+        return blocks.size();
     }
 
     private List<Block> pack(List<Block> blocks, CausalContext held) {

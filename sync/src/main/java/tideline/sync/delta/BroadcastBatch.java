@@ -65,7 +65,7 @@ record BroadcastBatch(
     }
 
     long sizeBytes() {
-        return blocks.stream().mapToLong(block -> block.bytes().length).sum();
+        return Blocks.sizeBytes(blocks);
     }
 
     /** For a train that holds nothing here but what it uploaded. Null if a block would have to be cut. */

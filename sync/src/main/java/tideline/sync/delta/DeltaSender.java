@@ -71,6 +71,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private long reportedThrough = -1;
     private long position;
 
+    /** Some writes before this position went ahead of {@link #position}, so only a look at the peer's map will do. */
+    private long partlySentThrough;
+
     /** The position in the last heartbeat. The peer is not current until it hears that it has all before this. */
     private long announcedEnd;
 
@@ -254,6 +257,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private boolean sendBroadcast() {
         if (!(followsBroadcast
                 && isLoggedByPeer
+                && position >= partlySentThrough
                 && broadcast.batchFor(frontier, position) instanceof BroadcastBatch batch)) {
             return false;
         }
@@ -301,7 +305,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private void onRead(BlockPacker.Batch batch, long end) {
         switch (batch.read()) {
             case LogRead.Found(var blocks, long next) -> {
-                position = next;
+                position = batch.isPartial() ? position : next;
+                partlySentThrough = Math.max(partlySentThrough, next);
                 if (!blocks.isEmpty()) {
                     send(blocks, batch.ownWrites());
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());
