@@ -37,6 +37,7 @@ import tideline.server.http.SpoolSpace;
 import tideline.server.net.Address;
 import tideline.server.net.Descriptors;
 import tideline.server.net.IsolatedNetwork;
+import tideline.server.net.LinkMemory;
 import tideline.server.net.NeighbourDiscovery;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.SocketThreads;
@@ -112,8 +113,9 @@ public final class Server implements AutoCloseable {
         guard = new AccessGuard(config);
         folder = resources.add(DataFolder.open(config.data(), config.replica().name()));
         folder.reserve().releaseIfNeeded();
-        network = resources.add(
-                new SocketNetwork(loop, guard.credentials(), config.security().confinesLinks()));
+        disk = DiskBudget.of(config.data());
+        network = resources.add(new SocketNetwork(
+                loop, guard.credentials(), config.security().confinesLinks(), new LinkMemory(config.data(), disk)));
         boolean isolated = config.security().isolated();
         Network links = isolated ? new IsolatedNetwork(loop) : network;
         StoredReplica stored = resources.add(StoredReplica.open(
@@ -128,7 +130,6 @@ public final class Server implements AutoCloseable {
                         event -> LOG.info("{}", event.describe()))));
         replica = stored.replica();
         lineage = stored.storage().lineage();
-        disk = DiskBudget.of(config.data());
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
         if (config.replica().role() == Role.TRAIN) {
             resources.add(HeapTrimmer.start(() ->

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.server.Config.Security;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.Credentials;
+import tideline.server.net.LinkMemory;
 import tideline.server.net.SocketNetwork;
 import tideline.server.net.ThreadedLoop;
 import tideline.sync.host.Connection;
@@ -128,7 +129,7 @@ class SecurityTest {
             }
         };
         try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
-                var network = new SocketNetwork(loop, () -> credentials, true)) {
+                var network = new SocketNetwork(loop, () -> credentials, true, LinkMemory.withoutDisk())) {
             loop.execute(() -> network.dial(depot.listenAddress(), listener).send(codec.encode(hello)));
             assertTrue(refusal.get().contains("certificate"), refusal.get());
         }

@@ -47,6 +47,7 @@ import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.snapshot.SnapshotPool;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.topology.DepotTree;
 import tideline.sync.topology.LinkManager;
 import tideline.sync.topology.NeighbourTree;
@@ -274,12 +275,13 @@ public final class Replica {
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
         var senders = new SenderFactory(env, scheduler, leases, logMaintenance, broadcast, snapshots, confirmations);
+        var unlogged = new UnloggedBytes(env);
         var methodRule =
                 new CatchUpMethodRule(scheduler, snapshots, env.tuning().longestDeltaMillis());
         return new SessionFactory(
                 env,
-                (peer, listener) ->
-                        new Inbound(env, peer, listener, committer, confirmations, permit, methodPolicy, installation),
+                (peer, listener) -> new Inbound(
+                        env, peer, listener, committer, confirmations, permit, unlogged, methodPolicy, installation),
                 (peer, common) -> {
                     var outbound = new Outbound(env, peer, common, senders, methodRule, confirmations);
                     outbound.suspend(installation.isMerging());

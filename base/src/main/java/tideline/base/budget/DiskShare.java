@@ -10,6 +10,8 @@ public enum DiskShare {
 
     ANSWER_SPOOLS(4, 2L << 30, 256 << 20),
     BODY_SPOOLS(4, 2L << 30, 256 << 20),
+    /** Frames on their way in or out, for which there is no memory. */
+    LINK_SPOOLS(3, 8L << 30, 256 << 20),
     INDEXES(30, Long.MAX_VALUE, 128 << 20);
 
     private final int percent;

@@ -7,7 +7,9 @@ package tideline.base.budget;
  */
 public enum HeapShare {
     /** Writes that the store has yet to flush, and the threads that fold them or that make and merge snapshots. */
-    RUNS(400),
+    RUNS(280),
+    /** All that peers make a replica hold, whatever their number. {@link LinkShare} divides it. */
+    LINKS(120),
 
     /** The store's caches of the records that are read and written most. */
     CACHES(35),

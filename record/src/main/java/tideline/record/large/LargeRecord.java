@@ -20,7 +20,7 @@ import tideline.record.entry.Tombstone;
  */
 public final class LargeRecord implements StoredRecord {
     /** A few dozen threads may each have a window. */
-    private static final long WINDOW_BYTES = Math.clamp(HeapShare.RUNS.bytes() / 64, 1 << 20, 64 << 20);
+    private static final long WINDOW_BYTES = Math.clamp(HeapShare.RUNS.bytes() / 44, 1 << 20, 64 << 20);
 
     private static final int QUICK_PASSES = 4;
 

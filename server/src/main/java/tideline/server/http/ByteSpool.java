@@ -10,9 +10,9 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
 
-/** A queue of bytes between a client and the replica: in memory while there is some to spare, and then in a file. */
-final class ByteSpool implements AutoCloseable {
-    static final int PIECE_BYTES = 32 * 1024;
+/** A queue of bytes between a socket and the replica: in memory while there is some to spare, and then in a file. */
+public final class ByteSpool implements AutoCloseable {
+    public static final int PIECE_BYTES = 32 * 1024;
 
     /** So much of every spool is outside the shared space, so that small calls never depend on large ones. */
     static final int FREE_BYTES = 16 * 1024;
@@ -36,7 +36,7 @@ final class ByteSpool implements AutoCloseable {
     private long fileWrittenTo;
     private long diskTakenBytes;
 
-    ByteSpool(SpoolSpace space) {
+    public ByteSpool(SpoolSpace space) {
         this.space = space;
     }
 
@@ -46,7 +46,7 @@ final class ByteSpool implements AutoCloseable {
     }
 
     /** Takes over the array. False if there is no room, and then none of it is kept. */
-    boolean offer(byte[] piece) {
+    public boolean offer(byte[] piece) {
         int cost = piece.length + PIECE_OVERHEAD_BYTES;
         long charge = chargeFor(memoryBytes + cost) - chargeFor(memoryBytes);
         if (fileWrittenTo == 0 && (charge == 0 || space.takeMemory(charge))) {
@@ -56,8 +56,13 @@ final class ByteSpool implements AutoCloseable {
         return appendToFile(piece);
     }
 
+    /** Whether {@link #poll} would give bytes without waiting for the disk. */
+    public boolean hasSomeInMemory() {
+        return !pieces.isEmpty();
+    }
+
     /** The oldest bytes, or null if there are none. */
-    byte @Nullable [] poll() throws IOException {
+    public byte @Nullable [] poll() throws IOException {
         if (pieces.poll() instanceof byte[] piece) {
             shrinkMemoryTo(memoryBytes - piece.length - PIECE_OVERHEAD_BYTES);
             return piece;
@@ -72,7 +77,8 @@ final class ByteSpool implements AutoCloseable {
         closeFile();
     }
 
-    private boolean appendToFile(byte[] piece) {
+    /** As {@link #offer}, for bytes that must leave the heap. */
+    public boolean appendToFile(byte[] piece) {
         while (fileWrittenTo + piece.length > diskTakenBytes) {
             if (!space.takeDisk(DISK_STEP_BYTES)) {
                 return false;

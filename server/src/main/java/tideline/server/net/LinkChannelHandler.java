@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Reading stops while the loop has this many of the socket's reads yet to look at. */
     private static final int MAX_UNSEEN_READS = 16;
+
+    /** So little goes to the loop at once, so that a heartbeat does not wait behind other links' uploads. */
+    private static final int UNCOUNTED_BYTES = 1 << 10;
 
     /** What the network wants to know of a link's progress. Called on the socket's thread. */
     interface Observer {
@@ -51,11 +55,16 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
     private final CertificateCheck certificateCheck;
     private final Observer observer;
     private final LinkFrames decoder;
-    private List<byte[]> frames = new ArrayList<>();
+    private List<LinkFrames.Whole> frames = new ArrayList<>();
     private int unreportedBytes;
     private int unseenReads;
     private boolean admitted;
+    /** Whether frames are waiting for their turn to go to the loop. Nothing may overtake them. */
+    private boolean awaitsTurn;
+
+    private @Nullable Runnable reportEnd;
     private boolean spoken;
+    private boolean hasLostFrame;
     private volatile @Nullable X509Certificate certificate;
     private @Nullable String failure;
 
@@ -144,7 +153,7 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
         if (admitted && failure == null) {
             decoder.decode(bytes, frames::add);
         }
@@ -170,7 +179,8 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
         boolean mayLackTls = !spoken && certificate == null;
         String reason = Objects.requireNonNullElse(
                 failure, mayLackTls ? "closed by the peer without a word: does it use --tls?" : "closed by the peer");
-        loop.execute(() -> connection.lost(reason));
+        reportEnd = () -> connection.lost(reason);
+        report();
     }
 
     private void admit(@Nullable String name) {
@@ -180,34 +190,85 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void report() {
-        if (!admitted || (unreportedBytes == 0 && frames.isEmpty())) {
-            return;
+        if (!awaitsTurn && admitted && (unreportedBytes > 0 || !frames.isEmpty())) {
+            reportFrames();
         }
+        if (!awaitsTurn && reportEnd != null) {
+            loop.execute(reportEnd);
+            reportEnd = null;
+        }
+    }
+
+    private void reportFrames() {
         if (!spoken && !frames.isEmpty()) {
             spoken = true;
             observer.firstFrameCame();
         }
         int byteCount = unreportedBytes;
-        List<byte[]> complete = frames;
+        List<LinkFrames.Whole> complete = frames;
         unreportedBytes = 0;
         frames = new ArrayList<>();
+        long frameBytes = complete.stream().mapToLong(LinkFrames.Whole::length).sum();
+        Runnable inTurn = () -> channel.eventLoop().execute(() -> {
+            awaitsTurn = false;
+            handOver(byteCount, complete, frameBytes);
+            report();
+        });
+        if (frameBytes <= UNCOUNTED_BYTES) {
+            handOver(byteCount, complete, 0);
+        } else if (connection.memory().mayHandOver(frameBytes, inTurn)) {
+            handOver(byteCount, complete, frameBytes);
+        } else {
+            awaitsTurn = true;
+            readOrPause();
+        }
+    }
+
+    private void handOver(int byteCount, List<LinkFrames.Whole> complete, long countedBytes) {
+        List<byte[]> taken = take(complete);
         // One word back for many reads, so that a quiet link wakes the socket's thread no more than it must.
         boolean last = ++unseenReads == MAX_UNSEEN_READS / 2;
-        if (unseenReads >= MAX_UNSEEN_READS) {
-            channel.config().setAutoRead(false);
-            connection.rate().onPaused();
-        }
+        readOrPause();
         loop.execute(() -> {
-            connection.received(byteCount, complete);
+            connection.received(byteCount, taken);
+            if (countedBytes > 0) {
+                connection.memory().seen(countedBytes);
+            }
             if (last) {
                 channel.eventLoop().execute(this::loopCaughtUp);
             }
         });
     }
 
+    /** Once one has been lost, all that follow it are too. */
+    private List<byte[]> take(List<LinkFrames.Whole> complete) {
+        List<byte[]> taken = new ArrayList<>();
+        for (LinkFrames.Whole frame : complete) {
+            try {
+                if (hasLostFrame || connection.isClosed()) {
+                    frame.discard();
+                } else {
+                    taken.add(frame.take());
+                }
+            } catch (IOException e) {
+                hasLostFrame = true;
+                lose(describe(e));
+            }
+        }
+        return taken;
+    }
+
     private void loopCaughtUp() {
         unseenReads = 0;
-        channel.config().setAutoRead(true);
+        readOrPause();
+    }
+
+    private void readOrPause() {
+        boolean pauses = awaitsTurn || unseenReads >= MAX_UNSEEN_READS;
+        channel.config().setAutoRead(!pauses);
+        if (pauses) {
+            connection.rate().onPaused();
+        }
     }
 
     private void refuse(String reason) {

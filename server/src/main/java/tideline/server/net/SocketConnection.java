@@ -1,6 +1,5 @@
 package tideline.server.net;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,17 +23,22 @@ final class SocketConnection implements Connection {
 
     private final Executor loop;
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final LinkFrames decoder = new LinkFrames();
+    private final LinkMemory memory;
+    private final LinkFrames decoder;
     private final RateEstimator rate = new RateEstimator();
-    private final List<ByteBuf> early = new ArrayList<>();
+    private final List<byte[][]> early = new ArrayList<>();
+    private final Runnable wake;
     private @Nullable Listener listener;
     private @Nullable Channel channel;
     private @Nullable String provenName;
-    private boolean admitted;
+    private @Nullable FrameWriter writer;
     private volatile boolean closed;
 
-    SocketConnection(Executor loop) {
+    SocketConnection(Executor loop, LinkMemory memory) {
         this.loop = loop;
+        this.memory = memory;
+        decoder = new LinkFrames(memory);
+        wake = () -> loop.execute(this::drained);
     }
 
     @Override
@@ -42,19 +46,22 @@ final class SocketConnection implements Connection {
         if (closed) {
             return;
         }
-        ByteBuf frame = LinkFrames.encode(parts);
-        if (queuedBytes.addAndGet(weight(frame)) > MAX_QUEUED_BYTES) {
+        if (LinkFrames.lengthOf(parts) > LinkFrames.MAX_BYTES) {
+            // What followed would have a gap before it.
+            queuedBytes.addAndGet(2 * MAX_QUEUED_BYTES);
+            loop.execute(() -> lost("a message for it is too large for a frame"));
+        } else if (queuedBytes.addAndGet(weight(parts)) > MAX_QUEUED_BYTES) {
             loop.execute(() -> lost("the peer does not read what it is sent"));
-        } else if (admitted && channel != null) {
-            write(channel, frame);
+        } else if (writer != null) {
+            writer.send(parts, weight(parts));
         } else {
-            early.add(frame);
+            early.add(parts);
         }
     }
 
     @Override
     public boolean isWritable() {
-        return queuedBytes.get() < WRITABLE_BELOW_BYTES;
+        return queuedBytes.get() < WRITABLE_BELOW_BYTES && memory.keepsUp(wake);
     }
 
     @Override
@@ -74,17 +81,26 @@ final class SocketConnection implements Connection {
 
     @Override
     public void close() {
+        if (closed) {
+            return;
+        }
         closed = true;
         listener = null;
         early.clear();
         if (channel != null) {
             channel.close();
         }
+        // Not at once, since the listener may yet ask for the partial frame.
+        loop.execute(decoder::close);
     }
 
     /** From any thread. */
     boolean isClosed() {
         return closed;
+    }
+
+    LinkMemory memory() {
+        return memory;
     }
 
     /** For the socket's thread to feed. */
@@ -111,8 +127,9 @@ final class SocketConnection implements Connection {
     /** Nothing is sent before this, so a revoked peer is told nothing. */
     void admitted(Channel channel, @Nullable String provenName) {
         this.provenName = provenName;
-        admitted = true;
-        early.forEach(frame -> write(channel, frame));
+        var opened = new FrameWriter(channel, memory, this::sent);
+        writer = opened;
+        early.forEach(parts -> opened.send(parts, weight(parts)));
         early.clear();
     }
 
@@ -135,17 +152,11 @@ final class SocketConnection implements Connection {
         }
     }
 
-    private void write(Channel channel, ByteBuf frame) {
-        int weight = weight(frame);
-        channel.writeAndFlush(frame).addListener(written -> {
-            long left = queuedBytes.addAndGet(-weight);
-            if (!written.isSuccess()) {
-                // Whatever came next would follow a gap.
-                channel.close();
-            } else if (left < WRITABLE_BELOW_BYTES && left + weight >= WRITABLE_BELOW_BYTES) {
-                loop.execute(this::drained);
-            }
-        });
+    private void sent(int weight) {
+        long left = queuedBytes.addAndGet(-weight);
+        if (left < WRITABLE_BELOW_BYTES && left + weight >= WRITABLE_BELOW_BYTES) {
+            wake.run();
+        }
     }
 
     private void drained() {
@@ -154,7 +165,7 @@ final class SocketConnection implements Connection {
         }
     }
 
-    private static int weight(ByteBuf frame) {
-        return frame.readableBytes() + FRAME_OVERHEAD_BYTES;
+    private static int weight(byte[][] parts) {
+        return LinkFrames.lengthOf(parts) + FRAME_OVERHEAD_BYTES;
     }
 }

@@ -38,6 +38,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private final Executor loop;
     private final @Nullable Supplier<Credentials> credentials;
     private final boolean loopbackOnly;
+    private final LinkMemory memory;
     private final CongestionControl congestionControl = CongestionControl.bbr();
     private final SocketThreads sockets = SocketThreads.forLinks(congestionControl);
     private final ExecutorService resolver = ThreadedLoop.pool("resolver", 4);
@@ -47,8 +48,10 @@ public final class SocketNetwork implements Network, AutoCloseable {
     private long revokedRefusals;
     private long lastComplaintNanos = System.nanoTime() - COMPLAINT_INTERVAL_NANOS;
 
-    public SocketNetwork(Executor loop, @Nullable Supplier<Credentials> credentials, boolean loopbackOnly) {
+    public SocketNetwork(
+            Executor loop, @Nullable Supplier<Credentials> credentials, boolean loopbackOnly, LinkMemory memory) {
         this.loop = loop;
+        this.memory = memory;
         this.credentials = credentials;
         this.loopbackOnly = loopbackOnly;
     }
@@ -56,7 +59,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     /** See {@link SocketThreads#bind}. The acceptor is called on the loop, and only for peers that TLS has let in. */
     public Channel bind(Address address, Function<Connection, Connection.Listener> acceptor) throws IOException {
         return sockets.bind(address, channel -> {
-            var connection = new SocketConnection(loop);
+            var connection = new SocketConnection(loop, memory);
             meetStranger(channel);
             setUp(channel, connection, Credentials::accepting, () -> connection.reportTo(acceptor.apply(connection)));
         });
@@ -64,7 +67,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
     @Override
     public Connection dial(String address, Connection.Listener listener) {
-        var connection = new SocketConnection(loop);
+        var connection = new SocketConnection(loop, memory);
         connection.reportTo(listener);
         resolver.execute(() -> {
             try {

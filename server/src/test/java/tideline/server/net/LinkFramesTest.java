@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +19,7 @@ import tideline.base.bytes.MalformedException;
 
 class LinkFramesTest {
     @Test
-    void framesComeOutAsTheyWentInHoweverTheBytesAreCut() {
+    void framesComeOutAsTheyWentInHoweverTheBytesAreCut() throws IOException {
         var random = new Random(1);
         List<byte[]> sent = new ArrayList<>();
         ByteBuf stream = Unpooled.buffer();
@@ -29,19 +30,23 @@ class LinkFramesTest {
             stream.writeBytes(
                     LinkFrames.encode(Arrays.copyOf(frame, length / 2), Arrays.copyOfRange(frame, length / 2, length)));
         }
-        List<byte[]> received = new ArrayList<>();
-        var decoder = new LinkFrames();
+        List<LinkFrames.Whole> received = new ArrayList<>();
+        var decoder = new LinkFrames(LinkMemory.withoutDisk());
         while (stream.isReadable()) {
             decoder.decode(stream.readSlice(Math.min(stream.readableBytes(), 1 + random.nextInt(9))), received::add);
         }
-        assertArrayEquals(sent.toArray(), received.toArray());
+        assertEquals(sent.size(), received.size());
+        for (int i = 0; i < sent.size(); i++) {
+            assertArrayEquals(sent.get(i), received.get(i).take());
+        }
     }
 
     @Test
     void aStrangersFirstFrameMustBeSmall() {
         ByteBuf lengthAlone =
                 LinkFrames.encode(new byte[LinkFrames.MAX_FIRST_BYTES + 1]).slice(0, 2);
-        assertThrows(MalformedException.class, () -> new LinkFrames().decode(lengthAlone, _ -> {}));
+        assertThrows(
+                MalformedException.class, () -> new LinkFrames(LinkMemory.withoutDisk()).decode(lengthAlone, _ -> {}));
     }
 
     static Stream<byte[]> seeds() {
@@ -60,12 +65,14 @@ class LinkFramesTest {
 
     private static List<String> decode(byte[] bytes, int step) {
         List<String> seen = new ArrayList<>();
-        var decoder = new LinkFrames();
+        var decoder = new LinkFrames(LinkMemory.withoutDisk());
         try {
             for (int at = 0; at < bytes.length; at += step) {
-                decoder.decode(Unpooled.wrappedBuffer(bytes, at, step), frame -> seen.add(Arrays.toString(frame)));
+                decoder.decode(
+                        Unpooled.wrappedBuffer(bytes, at, step),
+                        frame -> seen.add(frame.length() + Arrays.toString(frame.small())));
             }
-        } catch (MalformedException e) {
+        } catch (MalformedException | IOException e) {
             seen.add(e.getMessage());
         }
         return seen;

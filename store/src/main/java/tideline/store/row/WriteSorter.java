@@ -10,7 +10,7 @@ import tideline.record.merge.Entries;
 
 /** Turns writes into runs. It reads nothing else, so blocks can be folded in any order and on any thread. */
 public final class WriteSorter {
-    private static final long MAX_KEPT_PILE_BYTES = Math.min(16 << 20, HeapShare.RUNS.bytes() / 51);
+    private static final long MAX_KEPT_PILE_BYTES = Math.min(16 << 20, HeapShare.RUNS.bytes() / 35);
     private static final ThreadLocal<SortBuffer> SPARE_PILE = ThreadLocal.withInitial(SortBuffer::new);
 
     private WriteSorter() {}

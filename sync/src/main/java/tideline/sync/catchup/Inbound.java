@@ -24,6 +24,7 @@ import tideline.sync.snapshot.SnapshotReceiver;
 import tideline.sync.snapshot.TailReceiver;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.StreamReceiver;
+import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.wire.Message.Ancestry;
 import tideline.sync.wire.Message.AncestryWanted;
 import tideline.sync.wire.Message.Cancel;
@@ -77,6 +78,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private final GroupCommitter committer;
     private final Confirmations confirmations;
     private final CatchUpPermit permit;
+    private final UnloggedBytes unlogged;
     private final CatchUpMethodPolicy methodPolicy;
     private final Environment env;
     private final SnapshotInstallation installation;
@@ -99,9 +101,11 @@ public final class Inbound implements CatchUpPermit.Holder {
             GroupCommitter committer,
             Confirmations confirmations,
             CatchUpPermit permit,
+            UnloggedBytes unlogged,
             CatchUpMethodPolicy methodPolicy,
             SnapshotInstallation installation) {
         this.env = env;
+        this.unlogged = unlogged;
         this.committer = committer;
         this.confirmations = confirmations;
         this.permit = permit;
@@ -121,6 +125,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
         if (!wanted) {
             cancel();
+            unlogged.forget(peer);
         } else if (phase instanceof Idle(boolean needsPermit) && mayAsk(needsPermit)) {
             ask();
         }
@@ -128,6 +133,7 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     public void on(ToRequester message) {
         if (message.stream() != stream || phase instanceof Idle) {
+            peer.forgetPayload();
             return;
         }
         switch (message) {
@@ -135,7 +141,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             case VerdictReply given -> consider(given);
             case PlanChosen chosen -> on(chosen);
             case Writes writes when phase instanceof Receiving(TailReceiver tail) -> tail.on(writes);
-            case Writes writes -> receiver(DeltaReceiver.class).on(writes);
+            case Writes writes -> take(writes);
             case Estimate estimate -> considerCompacting(estimate);
             case Queued news -> queued = news.place() == 0 ? null : news;
             case KeyReached reached -> receiver(SnapshotReceiver.class).on(reached);
@@ -147,7 +153,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     /** Ends the stream without a word to the peer, which leaves its lease standing. */
-    public void close() {
+    private void close() {
         if (phase instanceof Receiving(var receiver)) {
             receiver.close();
         }
@@ -155,6 +161,12 @@ public final class Inbound implements CatchUpPermit.Holder {
         queued = null;
         permit.release(this);
         wakeAt(nextAskMillis);
+    }
+
+    /** The link has ended. */
+    public void onLinkDown() {
+        close();
+        unlogged.forget(peer);
     }
 
     /** For how long this replica has been unable to log what the peer has sent. */
@@ -234,6 +246,14 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
     }
 
+    private void take(Writes writes) {
+        if (!receiver(DeltaReceiver.class).take(writes)) {
+            peer.forgetPayload();
+            // No cancel is sent, so the peer's lease keeps the delta possible.
+            close();
+        }
+    }
+
     private void review(StreamReceiver receiver) {
         if (receiver.isOver() && staged.failure() == DiscardReason.MALFORMED) {
             peer.drop("bad snapshot");
@@ -268,7 +288,8 @@ public final class Inbound implements CatchUpPermit.Holder {
         return mapIsSettled
                 && !isBusyWithTheLast
                 && env.nowMillis() >= nextAskMillis
-                && (!needsPermit || permit.isOpenTo(this));
+                && (!needsPermit || permit.isOpenTo(this))
+                && unlogged.mayAsk(peer);
     }
 
     private void ask() {
@@ -373,7 +394,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private Phase receiveDelta(VerdictReply given) {
-        return new Receiving(new DeltaReceiver(env, peer, given, link, committer, confirmations));
+        return new Receiving(new DeltaReceiver(env, peer, given, link, committer, confirmations, unlogged));
     }
 
     private static boolean isBelowCutoff(@Nullable VerdictReply given) {

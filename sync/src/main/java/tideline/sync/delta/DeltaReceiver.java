@@ -21,6 +21,7 @@ import tideline.sync.model.ReplicaEvent;
 import tideline.sync.stream.EtaEstimator;
 import tideline.sync.stream.ReceiveWindow;
 import tideline.sync.stream.StreamReceiver;
+import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.Peer;
@@ -39,6 +40,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private static final int TINY_BYTES = 1 << 10;
 
     private static final int TINY_RAW_BYTES = 8 << 10;
+
+    /** What a message takes of the heap besides its bytes, and each block in it too. */
+    private static final int OVERHEAD_BYTES = 256;
 
     /** The rest of the link, as far as a delta concerns it. */
     public interface Listener {
@@ -64,20 +68,27 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         final long through;
         final boolean backlog;
         final long sizeBytes;
+        final long heldBytes;
 
         @Nullable
         Checked checked;
 
+        /** Emptied if the stream ends first, since a lane's queue would keep them. */
+        volatile List<byte[]> blocks;
+
         Arrival(Writes writes) {
+            blocks = writes.blocks();
             through = writes.through();
             backlog = writes.backlog();
             sizeBytes =
                     writes.blocks().stream().mapToLong(block -> block.length).sum();
+            heldBytes = sizeBytes + (1L + writes.blocks().size()) * OVERHEAD_BYTES;
         }
     }
 
     private final GroupCommitter committer;
     private final Confirmations confirmations;
+    private final UnloggedBytes unlogged;
     private final Environment env;
     private final Peer peer;
     private final Listener link;
@@ -97,6 +108,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     /** When each message came that is not yet logged. */
     private final Deque<Long> unloggedSinceMillis = new ArrayDeque<>();
 
+    /** Of those messages. */
+    private long unloggedBytes;
+
     private long movedMillis;
     private long loggedMillis = Long.MIN_VALUE;
     private boolean begun;
@@ -108,8 +122,10 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
             VerdictReply reply,
             Listener link,
             GroupCommitter committer,
-            Confirmations confirmations) {
+            Confirmations confirmations,
+            UnloggedBytes unlogged) {
         this.env = env;
+        this.unlogged = unlogged;
         this.committer = committer;
         this.confirmations = confirmations;
         this.peer = peer;
@@ -123,20 +139,26 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         }
     }
 
-    public void on(Writes writes) {
+    /** False if there is no room for them, and the stream must end. */
+    public boolean take(Writes writes) {
+        Arrival arrival = new Arrival(writes);
+        window.received(arrival.sizeBytes);
+        if (!unlogged.take(peer, unloggedBytes, arrival.heldBytes)) {
+            return false;
+        }
+        unloggedBytes += arrival.heldBytes;
         begun = true;
         movedMillis = unloggedSinceMillis.isEmpty() ? env.nowMillis() : movedMillis;
         unloggedSinceMillis.add(env.nowMillis());
-        Arrival arrival = new Arrival(writes);
-        window.received(arrival.sizeBytes);
         arrivals.add(arrival);
         boolean isTiny = !writes.backlog() && arrival.sizeBytes <= TINY_BYTES && rawBytes(writes) <= TINY_RAW_BYTES;
         if (isTiny || writes.blocks().isEmpty()) {
             onChecked(arrival, check(writes.blocks()));
         } else {
             Lane lane = writes.backlog() ? Lane.BULK : Lane.LIVE;
-            env.loop().offload(lane, () -> check(writes.blocks()), checked -> onChecked(arrival, checked));
+            env.loop().offload(lane, () -> check(arrival.blocks), checked -> onChecked(arrival, checked));
         }
+        return true;
     }
 
     /** Whether all that the verdict counted is durable here. */
@@ -201,7 +223,10 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     @Override
     public void close() {
         closed = true;
+        arrivals.forEach(arrival -> arrival.blocks = List.of());
         arrivals.clear();
+        unlogged.release(unloggedBytes);
+        unloggedBytes = 0;
         committer.dropOrphans();
     }
 
@@ -257,6 +282,8 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
                     confirmations.tookBack(confirmations.ownPartOf(fresh));
                 }
                 if (!closed) {
+                    unlogged.release(arrival.heldBytes);
+                    unloggedBytes -= arrival.heldBytes;
                     loggedThrough = arrival.through;
                     link.onLogged(arrival.through, logEnd);
                     if (!hasBacklog() && !isFarBehind()) {

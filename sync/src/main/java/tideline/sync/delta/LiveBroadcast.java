@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tideline.base.budget.LinkShare;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.log.LogExtent;
@@ -162,7 +163,9 @@ public final class LiveBroadcast {
 
     private boolean hasTooMany(long times) {
         return batches.size() > times * MOST_BATCHES
-                || (batches.size() > 1 && keptBytes > times * env.log().limits().segmentBytes());
+                || (batches.size() > 1
+                        && keptBytes
+                                > Math.min(times * env.log().limits().segmentBytes(), LinkShare.BROADCAST.bytes()));
     }
 
     private boolean isNeeded(BroadcastBatch batch) {

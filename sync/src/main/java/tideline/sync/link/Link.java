@@ -279,6 +279,11 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public void forgetPayload() {
+        resumption.forgetLast();
+    }
+
+    @Override
     public void drop(String reason) {
         if (closed) {
             return;

@@ -3,7 +3,7 @@ package tideline.sync.link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tideline.sync.wire.Message;
+import tideline.base.budget.LinkShare;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.PayloadPrefix;
 
@@ -16,7 +16,7 @@ public final class PayloadPrefixes {
     static final int MOST_FOR_A_PEER = 2;
 
     private static final long KEEP_MILLIS = 10 * 60_000;
-    private static final long MAX_TOTAL_BYTES = 2L * Message.MAX_FRAME_BYTES;
+    private static final long MAX_TOTAL_BYTES = LinkShare.PREFIXES.bytes();
 
     private record Kept(String peer, PayloadPrefix prefix, long sinceMillis) {}
 
@@ -49,7 +49,11 @@ public final class PayloadPrefixes {
 
     public void trim(long nowMillis) {
         kept.removeIf(one -> nowMillis - one.sinceMillis() > KEEP_MILLIS);
-        while (kept.stream().mapToLong(one -> one.prefix().name().sizeBytes()).sum() > MAX_TOTAL_BYTES) {
+        while (kept.size() > MOST_FOR_A_PEER
+                && kept.stream()
+                                .mapToLong(one -> one.prefix().name().sizeBytes())
+                                .sum()
+                        > MAX_TOTAL_BYTES) {
             kept.removeFirst();
         }
     }

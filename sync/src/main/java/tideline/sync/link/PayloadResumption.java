@@ -64,6 +64,10 @@ final class PayloadResumption {
         }
     }
 
+    void forgetLast() {
+        unconfirmed = null;
+    }
+
     void on(PrefixHeld held) {
         MalformedException.unless(heldByPeer.size() < PayloadPrefixes.MOST_FOR_A_PEER, "too many prefixes");
         heldByPeer.add(held);

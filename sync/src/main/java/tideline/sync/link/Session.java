@@ -295,7 +295,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     /** Returns how many writes the peer was still to be sent. */
     public long close() {
         long undelivered = outbound.missingWrites();
-        inbound.close();
+        inbound.onLinkDown();
         outbound.close();
         return undelivered;
     }

@@ -242,6 +242,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public void onGreeted(Link link) {
+        table.limitLinksOf(link);
         diallerOf(link).onGreeted(link);
         depotSwitch.onGreeted(link);
         if (link.name().equals(env.name())) {

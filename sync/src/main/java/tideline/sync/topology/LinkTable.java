@@ -14,6 +14,9 @@ import tideline.sync.wire.Message.Hello;
 
 /** A replica's open links, and the sessions of those that are up. */
 final class LinkTable {
+    /** Clones share a name, and a tunnel's end lets several attempts through at once. But each link takes memory. */
+    private static final int MOST_FOR_A_NAME = 6;
+
     private final List<Link> links = new ArrayList<>();
     private final Map<Link, Session> byLink = new HashMap<>();
 
@@ -68,6 +71,23 @@ final class LinkTable {
         links.remove(link);
         if (byLink.remove(link) instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
+        }
+    }
+
+    /** Ends a link of this one's peer if it has too many: the oldest that has not come up, or else the oldest. */
+    void limitLinksOf(Link greeted) {
+        List<Link> same = links.stream()
+                .filter(link -> link != greeted
+                        && link.address() == null
+                        && link.hello() != null
+                        && link.name().equals(greeted.name()))
+                .toList();
+        if (same.size() >= MOST_FOR_A_NAME) {
+            same.stream()
+                    .filter(link -> !link.hasBeenUp())
+                    .findFirst()
+                    .orElse(same.getFirst())
+                    .drop("it has too many links");
         }
     }
 

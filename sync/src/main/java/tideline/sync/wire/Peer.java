@@ -43,6 +43,9 @@ public interface Peer {
     /** Where the next message ended that the peer holds part of. Only one that ends there too can be resumed. */
     OptionalLong cutMessageEndAfter(long logPosition);
 
+    /** The last message was not taken, so its payload need not be kept in case the link is cut. */
+    void forgetPayload();
+
     /** Ends the link, as for a peer that broke the protocol. */
     void drop(String reason);
 }

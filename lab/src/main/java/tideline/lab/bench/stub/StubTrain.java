@@ -16,6 +16,7 @@ import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.Stopwatch;
 import tideline.lab.prepare.PreparedFolder;
 import tideline.server.certs.Credentials;
+import tideline.server.net.LinkMemory;
 import tideline.server.net.SocketNetwork;
 import tideline.sync.host.Connection;
 import tideline.sync.model.ProtocolVersions;
@@ -58,7 +59,7 @@ public final class StubTrain implements AutoCloseable {
         this.name = name;
         try {
             Credentials credentials = new Credentials(testbed.certify(name), name);
-            this.network = new SocketNetwork(loop, () -> credentials, true);
+            this.network = new SocketNetwork(loop, () -> credentials, true, LinkMemory.withoutDisk());
         } catch (GeneralSecurityException e) {
             throw new IOException(e);
         }

@@ -5,20 +5,15 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.ByteArrayOutputStream;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
-import tideline.sync.host.Connection;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
-import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
@@ -74,65 +69,5 @@ class StolenTrainTest extends Script {
                 .map(name -> new Sighting(name, Sighting.Presence.GONE, 0, build, progress))
                 .toList();
         return new ReportChanges("stolen", new ReportChanges.Edition(instance, 1), 0, 0, List.of(), sightings);
-    }
-
-    /** Shakes hands as a member of the victim's fleet that holds nothing, and then ignores all that it is told. */
-    private final class Thief implements Connection {
-        private final Codec codec = new Codec();
-        private final Machine victim;
-        private Listener listener;
-        private Message.Hello greeting;
-
-        Thief(Machine victim, Role role, long instance) {
-            this.victim = victim;
-            victim.loop().run(() -> listener = victim.replica().accept(this));
-            say(new Message.Hello(greeting.version(), "stolen", role, instance, greeting.membership()));
-            say(new Message.MapAnnouncement(ClockMap.EMPTY, false, false, false));
-            say(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
-        }
-
-        void say(Message message) {
-            var frame = new ByteArrayOutputStream();
-            Stream.of(codec.encode(message)).forEach(frame::writeBytes);
-            victim.loop().run(() -> {
-                listener.onBytes(frame.size());
-                listener.onFrame(frame.toByteArray());
-            });
-        }
-
-        void hangUp() {
-            victim.loop().run(() -> listener.onClosed("it hung up"));
-        }
-
-        @Override
-        public void send(byte[]... parts) {
-            // Each map is written as a change to the one before, so the codec must see them all.
-            if ("HMR".indexOf(parts[0][0]) >= 0 && codec.decode(parts[0]) instanceof Message.Hello hello) {
-                greeting = hello;
-            }
-        }
-
-        @Override
-        public OptionalLong linkBytesPerSecond() {
-            return OptionalLong.empty();
-        }
-
-        @Override
-        public boolean isWritable() {
-            return true;
-        }
-
-        @Override
-        public String provenName() {
-            return "stolen";
-        }
-
-        @Override
-        public byte[] partialFrame() {
-            return new byte[0];
-        }
-
-        @Override
-        public void close() {}
     }
 }

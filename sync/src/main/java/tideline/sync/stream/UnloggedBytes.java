@@ -1,0 +1,95 @@
+package tideline.sync.stream;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import tideline.base.budget.LinkShare;
+import tideline.sync.host.Environment;
+import tideline.sync.wire.Peer;
+
+/**
+ * Bounds what all inbound deltas hold between them, from when a message arrives until it is logged. Each sender keeps to
+ * a window of its own, which no receiver can narrow, so a stream that brings more than there is room for is ended, and
+ * asked for again in its turn. That wastes bytes only while links are faster than the log.
+ *
+ * <p>Nothing is set aside for a stream, so no slow link can keep another waiting. On the loop.
+ */
+public final class UnloggedBytes {
+    /** A stream may always hold so much, so that a train's few writes never wait behind other trains' backlogs. */
+    private static final int FREE_BYTES = 16 << 10;
+
+    private static final int MOST_MESSAGES = 64;
+
+    /** A stream that is let ask again starts with about so many messages at once. */
+    private static final int FIRST_MESSAGES = 2;
+
+    /** Those are expected for this long. */
+    private static final long EXPECTED_MILLIS = 500;
+
+    /** If the queue has stood still for this long, the streams that fill the room go to the back of it. */
+    private static final long LONGEST_STANDSTILL_MILLIS = 2_000;
+
+    private final Environment env;
+    private final long mostBytes;
+    private final SequencedSet<Peer> waiting = new LinkedHashSet<>();
+    private final SequencedMap<Peer, Long> expectedSinceMillis = new LinkedHashMap<>();
+    private long heldBytes;
+    private long movedMillis;
+
+    public UnloggedBytes(Environment env) {
+        this.env = env;
+        mostBytes = Math.min(
+                LinkShare.UNLOGGED.bytes(), (long) MOST_MESSAGES * env.tuning().readBytes());
+    }
+
+    /**
+     * False if the stream must end, and its peer then has a place in the queue. Only what the others hold counts against
+     * it, so a stream that is alone is held to its window and nothing else.
+     */
+    public boolean take(Peer peer, long ownBytes, long moreBytes) {
+        expectedSinceMillis.remove(peer);
+        boolean isInTheWay = !waiting.isEmpty()
+                && heldBytes > mostBytes / 2
+                && env.nowMillis() - movedMillis > LONGEST_STANDSTILL_MILLIS;
+        if ((isInTheWay || heldBytes - ownBytes >= mostBytes) && ownBytes + moreBytes > FREE_BYTES) {
+            movedMillis = waiting.isEmpty() ? env.nowMillis() : movedMillis;
+            waiting.add(peer);
+            return false;
+        }
+        heldBytes += moreBytes;
+        return true;
+    }
+
+    public void release(long bytes) {
+        heldBytes -= bytes;
+    }
+
+    /** Whether a stream from this peer may be asked for. If it was waiting, this is its turn. */
+    public boolean mayAsk(Peer peer) {
+        if (!waiting.contains(peer)) {
+            return true;
+        }
+        while (!expectedSinceMillis.isEmpty()
+                && env.nowMillis() - expectedSinceMillis.firstEntry().getValue() >= EXPECTED_MILLIS) {
+            expectedSinceMillis.pollFirstEntry();
+        }
+        long expectedBytes = (long) expectedSinceMillis.size()
+                * FIRST_MESSAGES
+                * env.tuning().readBytes();
+        if (!waiting.getFirst().equals(peer) || heldBytes + expectedBytes > mostBytes / 2) {
+            return false;
+        }
+        forget(peer);
+        movedMillis = env.nowMillis();
+        expectedSinceMillis.put(peer, env.nowMillis());
+        return true;
+    }
+
+    /** No stream is wanted from this peer. */
+    public void forget(Peer peer) {
+        if (waiting.remove(peer)) {
+            env.changed();
+        }
+    }
+}
