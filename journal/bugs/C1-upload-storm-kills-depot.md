@@ -1,6 +1,6 @@
 # C1. The brief's own storm puts a depot in a crash loop
 
-Status: open
+Status: mended
 
 Scripts: `upload-storm-kills-depot`, `full-depot-dies-of-uploads`
 
@@ -12,15 +12,21 @@ Traps: not reading a socket hides its heartbeats, and a fixed number of slots br
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Each stream had a window of its own, each socket a buffer for its frame, and nothing counted them together.
 
 ## Mend
 
-Not tried yet.
+`HeapShare.LINKS` is new, and `LinkShare` divides it. Nothing in it is set aside for a link, so no slow link can keep another waiting, and no socket goes unread for a peer's sake.
+
+- A large frame takes memory as its bytes arrive, and goes to a nameless file, under a checksum, when that is used up (`SpooledFrame`).
+- Whole frames take turns to reach the loop (`LinkMemory`).
+- A delta that brings more than the log can keep up with is dropped, and asked for again in its turn (`UnloggedBytes`). A receiver cannot narrow an older sender's window, so nothing gentler bounds it. A train's few writes are never dropped.
+
+Reserving a frame's length, and pausing the socket until there is room, was rejected: 64 slow trains would then keep every other waiting.
 
 ## Test
 
-None yet but its scripts.
+`LinkMemoryTest` (real sockets, a megabyte for all frames) and `UploadStormTest`. Both cases of the second fail at 0b2edc2; the first uses classes that are new. `upload-storm-kills-depot` passes (175 trains in 20 s), and so does `full-depot-dies-of-uploads`.
 
 ## Attack
 
@@ -28,4 +34,5 @@ None yet.
 
 ## Cost
 
-None yet.
+The store's `RUNS` share went from 819 to 573 MB of the default heap. Large frames are copied once more. While links are faster than the log, what a dropped stream had sent is sent again.
+Frames may take 3% of the disk, and with no room there either, a frame of over 32 KiB ends its link. No format or message changed.

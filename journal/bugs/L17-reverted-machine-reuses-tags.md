@@ -1,6 +1,6 @@
 # L17. A machine that is reverted together with its memory reuses tags
 
-Status: open
+Status: mended
 
 Scripts: `reverted-machine-reuses-tags`
 
@@ -16,11 +16,14 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A replica leaves its clock when its wall clock has jumped by over two seconds against the steady one, which each commit checks first, and when a peer holds ticks that it has yet to use (`RunningClock`).
+The new id has both clocks' readings mixed into it, since a reverted machine draws the same random numbers again.
+
+A machine that is reverted, keeps its old wall time, and writes before it links, has no sign of it at all. If it has then made fewer writes than it lost, they are written again as in S1. Its tags are still used twice, which only a hash for each clock could find.
 
 ## Test
 
-None yet but its scripts.
+`WrongWallClockTest.aReplicaWhoseWallClockJumpsUsesNoMoreTagsOfItsClock` and `ForgeryTest.aReplicaThatHearsOfTicksThatItHasYetToUseNeverUsesThem` fail at 0b2edc2. `reverted-machine-reuses-tags` passes in all three modes.
 
 ## Attack
 
@@ -28,4 +31,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One more clock in the lineage for each jump of a wall clock that is followed by a write.

@@ -1,8 +1,8 @@
 # S1. A forged empty snapshot erases every record in the fleet
 
-Status: open
+Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes`
+Scripts: `forged-snapshot-erases-unsent-writes --restart`
 
 ## How it showed
 
@@ -12,15 +12,21 @@ Traps: older clocks rightly come back ahead after a restore, and in L17 the runn
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A map is believed, whoever sends it. Once a replica holds a tag it never takes a write with that tag, and a whole snapshot removes the values whose tags its reclaimed map covers.
 
 ## Mend
 
-Not tried yet.
+Nothing is refused, since a reverted machine ([L17](L17-reverted-machine-reuses-tags.md)) and a restored disk hear the same claims from honest peers, and a thief can call itself a depot. The writer defends itself instead.
+When a map, a block or a staged snapshot has ticks of its running clock that it has yet to use, it stops committing, writes every write that no peer had confirmed again under a new clock (`UnsentCopies`),
+and only then installs anything. Each copy does away with its original, so the fleet converges. What it saves from then on is under a clock that the thief never saw.
+
+**Still open.** The writes are lost if the writer restarts between saving them and hearing the claim, or if the claim stops short of its last tick. To the writer, the first is exactly what a disk that was rolled back sees,
+and the second what a lost confirmation looks like. Copying in those cases would bring back values that have since been replaced, in honest fleets. Telling them apart takes a hash or a signature for each clock's writes.
+The same holds for forged deltas under an honest clock. A forged snapshot can also still erase records that the fleet already had, as forged deletes can.
 
 ## Test
 
-None yet but its scripts.
+`ForgeryTest.writesThatWereSavedInATunnelOutliveASnapshotThatClaimsTheirTags` fails at 0b2edc2. `forged-snapshot-erases-unsent-writes` passes; its mode `--restart` shows what is left.
 
 ## Attack
 
@@ -28,4 +34,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Clients wait while the copies are written. A copy has a new tag, appears in the change feed, and brings its value back if its original had arrived, unconfirmed, and been replaced.

@@ -1,6 +1,6 @@
 # S2. One forged stamp makes every write in the fleet fail with 500, for ever
 
-Status: open
+Status: mended
 
 Scripts: `one-stamp-stops-all-writes-for-ever`
 
@@ -15,11 +15,15 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+Stamps from 3 × 2^61 on, which earlier releases refuse, are now kept for successors. One is accepted only if it lies no further above that than the number of writes held before it (`Stamps.isReachable`), in deltas, tails and snapshots.
+Each write raises that bound by one, so whatever is accepted can be outranked, no honest peer is refused, and no wall clock is asked. `Stamps.next` never gives an illegal stamp.
+With the mend of W13, such a stamp also stays in the records that the thief wrote to.
+
+A forged snapshot that claims 2^61 writes, under 131,072 made-up clocks, could still reach the last stamp. That would pin `latest` values in the records that it names, and stop nothing else. It was not tried.
 
 ## Test
 
-None yet but its scripts.
+`ForgeryTest.theHighestStampThatIsTakenCanBeOutrankedOnEveryReplica` fails at 0b2edc2. `one-stamp-stops-all-writes-for-ever` passes.
 
 ## Attack
 
@@ -27,4 +31,4 @@ None yet.
 
 ## Cost
 
-None yet.
+After such an attack, earlier releases cannot take or open a write that outranks the forged one. They could take no write at all before.

@@ -1,6 +1,6 @@
 # S8. One misordered block keeps returning trains out for good
 
-Status: open
+Status: mended
 
 Scripts: `misordered-block-keeps-trains-behind`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A block from a peer is refused if a clock's first row comes before the write that it descends from (`Block.requireParentsFirst`), in deltas and in tails. Decoding is unchanged, so existing logs stay readable.
 
 ## Test
 
-None yet but its scripts.
+`ForgeryTest.aBlockIsRefusedIfAClockOpensBeforeItsParentsWrite` fails at 0b2edc2. `misordered-block-keeps-trains-behind` passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A block that opens a clock may be decoded once more.

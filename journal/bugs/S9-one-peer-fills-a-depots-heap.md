@@ -1,6 +1,6 @@
 # S9. Fifty unfinished frames run a depot out of memory
 
-Status: open
+Status: mended
 
 Scripts: `one-peer-fills-a-depots-heap`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+Unfinished frames come out of the share of [C1](C1-upload-storm-kills-depot.md), and go to files beyond it. One name may have six links, and the oldest makes way (`LinkTable.limitLinksOf`).
 
 ## Test
 
-None yet but its scripts.
+`LinkMemoryTest` (real sockets, a megabyte for all frames) and `UploadStormTest`. Both cases of the second fail at 0b2edc2; the first uses classes that are new. `one-peer-fills-a-depots-heap` passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+As C1. More than six running clones of one replica take turns at a depot.

@@ -1,6 +1,6 @@
 # W13. One write from a clock that is years ahead spoils `latest` for good
 
-Status: open
+Status: mended
 
 Scripts: `one-wrong-clock-breaks-latest-for-good`
 
@@ -15,11 +15,13 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+While the store's highest stamp is over a minute ahead of the wall clock, a write reads its record and outranks only that (`StampChooser`). Otherwise nothing changes.
+What a `latest` write hides stays in its record for good, so the record is enough. A record that cannot be read gets the highest stamp, as before, so `latest` still saves.
+A process that has written to 65,536 records that are far ahead goes back to the old rule, since its own wall clock is then probably what is wrong.
 
 ## Test
 
-None yet but its scripts.
+`WrongWallClockTest.oneWriteFromYearsAhead…` fails at 0b2edc2, and the simulator now checks that every write outranks its record. `one-wrong-clock-breaks-latest-for-good` passes in both modes.
 
 ## Attack
 
@@ -27,4 +29,5 @@ None yet.
 
 ## Cost
 
-None yet.
+Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and every `keep` write reads it twice. That was not measured.
+A write no longer outranks far-ahead writes to *other* records, which no merge can show. A replica whose wall clock is far behind gives new records its own time.

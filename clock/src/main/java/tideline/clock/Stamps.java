@@ -11,16 +11,41 @@ public final class Stamps {
     /** The highest stamp that a wall clock can ask for (the year 4199), which leaves 2^62 successors above it. */
     private static final long LAST_WALL_MILLIS = (1L << 46) - 1;
 
+    /**
+     * Earlier releases take any stamp below this, so those cannot be refused, though only a forger makes the highest of
+     * them. The rest are kept for the writes that must outrank one, and can be reached only a write at a time.
+     */
+    private static final long FIRST_RESERVED = 3L << 61;
+
+    private static final long LAST = Long.MAX_VALUE - 1;
+
     private Stamps() {}
 
     /** The stamp for a new write, which outranks {@code highestSeen} whatever the wall clock says. */
     public static long next(long highestSeen, long wallMillis) {
-        return Math.max(highestSeen + 1, Math.clamp(wallMillis, 0, LAST_WALL_MILLIS) << COUNTER_BITS);
+        return Math.max(plus(highestSeen, 1), Math.clamp(wallMillis, 0, LAST_WALL_MILLIS) << COUNTER_BITS);
     }
 
-    /** Whether a chain of real writes could have reached this stamp. One beyond could make its successors overflow. */
+    /** Always legal, so that no stamp can make a later write fail. */
+    public static long plus(long stamp, long steps) {
+        return Math.min(stamp, LAST - steps) + steps;
+    }
+
     public static boolean isLegal(long stamp) {
-        return stamp >= 0 && stamp < 3L << 61;
+        return stamp >= 0 && stamp <= LAST;
+    }
+
+    /** Whether it needs asking if the stamp {@link #isReachable}. */
+    public static boolean isReserved(long stamp) {
+        return stamp >= FIRST_RESERVED;
+    }
+
+    /**
+     * Whether a replica that holds so many writes could have this stamp among them. Each write raises the bound by one, so
+     * whatever is accepted has a successor that is accepted too.
+     */
+    public static boolean isReachable(long stamp, long writes) {
+        return isLegal(stamp) && stamp - FIRST_RESERVED < writes;
     }
 
     public static long millis(long stamp) {

@@ -34,6 +34,7 @@ import tideline.record.large.LargeRecord;
 import tideline.record.large.StreamedReduction;
 import tideline.record.merge.ImpliedTombstones;
 import tideline.record.merge.RecordState;
+import tideline.record.origin.StampChooser;
 import tideline.record.origin.WritePreparer;
 
 /** The merge rules alone against the model. With no disk, it can afford far more histories than {@link StoreModelTest}. */
@@ -172,8 +173,7 @@ class MergeModelTest {
                 return WritePreparer.prepare(
                         edits,
                         next,
-                        highestStamp,
-                        random.nextInt(20),
+                        new StampChooser().outrankingAll(edits.size(), highestStamp, random.nextInt(20)),
                         records -> records.forEach(
                                 record -> record.takeInParts(stored(record.key()), lineage, name, random.nextInt(3))));
             }

@@ -5,12 +5,14 @@ import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.Stamps;
 import tideline.clock.TickRanges;
 import tideline.record.Write;
 import tideline.record.column.BitPacker;
@@ -110,6 +112,33 @@ public final class Block {
         DecodedBlock decoded = decode();
         if (rawBytes() <= (long) MAX_SPARE_GROWTH * bytes.length) {
             spare = new SoftReference<>(decoded);
+        }
+    }
+
+    /**
+     * For a block from a peer. It is no part of {@link #verify}, since a log that has such a block must stay readable.
+     *
+     * @throws MalformedException if a clock's first write comes before a write that it descends from
+     */
+    public void requireParentsFirst() {
+        if (!ranges().openings().isEmpty()) {
+            decoded().tags.requireParentsFirst();
+        }
+    }
+
+    /**
+     * For a block that is about to follow so many writes, which are counted only if it matters.
+     *
+     * @throws MalformedException if a stamp is one that they could not have led up to
+     */
+    public void requireReachableStamps(LongSupplier writesBefore) {
+        if (Stamps.isReserved(highestStamp())) {
+            // Row by row, so that it passes again however it is cut and joined on its way.
+            long writes = writesBefore.getAsLong();
+            DecodedBlock decoded = decoded();
+            for (int row = 0; row < decoded.size(); row++) {
+                MalformedException.unless(Stamps.isReachable(decoded.stamp(row), ++writes), "illegal stamp");
+            }
         }
     }
 

@@ -31,9 +31,7 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
                     : renumbered(write.replaces(), given.getFirst().tag(), tags);
             for (List<Replaced> share : sharesOf(replaces)) {
                 Tag tag = new Tag(write.tag().clock(), given.getFirst().tag().tick() + writes.size());
-                long stamp = writes.isEmpty()
-                        ? write.stamp()
-                        : Math.max(write.stamp(), Stamps.next(writes.getLast().stamp(), 0));
+                long stamp = Stamps.plus(write.stamp(), writes.size() - tags.size());
                 writes.add(new Write(tag, stamp, write.op(), write.merge(), write.key(), write.fields(), share));
             }
             tags.add(writes.getLast().tag());

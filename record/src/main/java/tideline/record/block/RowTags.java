@@ -2,12 +2,15 @@ package tideline.record.block;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.agrona.collections.LongArrayList;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.LongTable;
+import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.record.column.BitPacker;
 import tideline.record.column.BitUnpacker;
@@ -46,6 +49,25 @@ final class RowTags {
 
     long tick(int row) {
         return ranges.firstTick(spanOfRow[row]) + placeInSpan[row];
+    }
+
+    /** A block that is packed again lists its clocks in the order of its rows, whatever its header said before. */
+    void requireParentsFirst() {
+
+        Map<Long, Clock> openings = new HashMap<>();
+        ranges.openings().forEach(opening -> openings.put(opening.id(), opening));
+        int[] seen = new int[ranges.size()];
+        for (int row = 0; row < size(); row++) {
+            if (tick(row) == 1 && openings.get(clock(row)) instanceof Clock opening) {
+                for (Tag parent : opening.parents()) {
+                    int span = ranges.indexOf(parent.clock());
+                    MalformedException.unless(
+                            span < 0 || parent.tick() < ranges.firstTick(span) + seen[span],
+                            "a clock opens before its parent's write");
+                }
+            }
+            seen[spanOfRow[row]]++;
+        }
     }
 
     void writeTo(BitPacker packer) {

@@ -27,6 +27,9 @@ public interface StoredRecord {
     /** Whether every entry came from these writes. If any other write to the record is held, it has changed nothing. */
     boolean isWithin(CachedCausalContext writes);
 
+    /** A write with a higher stamp outranks all that is left here. */
+    long highestStamp();
+
     /** The entries, garbage included, in a form that serves for a record of any size. */
     List<EntrySource> sources();
 

@@ -10,6 +10,7 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.RecordEntry;
+import tideline.record.entry.RecordVersion;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 
@@ -73,6 +74,16 @@ public final class LargeRecord implements StoredRecord {
     @Override
     public boolean isWithin(CachedCausalContext writes) {
         return new EntryStream(sources, writes).next() == null;
+    }
+
+    @Override
+    public long highestStamp() {
+        long highest = 0;
+        EntryStream entries = entries();
+        for (RecordEntry entry = entries.next(); entry != null; entry = entries.next()) {
+            highest = entry instanceof RecordVersion version ? Math.max(highest, version.stamp()) : highest;
+        }
+        return highest;
     }
 
     @Override

@@ -140,6 +140,12 @@ public record RecordState(byte[] bytes) implements StoredRecord {
     }
 
     @Override
+    public long highestStamp() {
+        List<RecordVersion> left = survivors();
+        return left.isEmpty() ? 0 : left.getFirst().stamp();
+    }
+
+    @Override
     public List<EntrySource> sources() {
         return List.of(EntrySource.of(bytes, 0, bytes.length));
     }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tideline.clock.Lineage;
-import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -36,7 +35,12 @@ public final class WritePreparer {
      * @throws TooMuchToReplaceException if the writes would not fit in memory
      */
     public List<Write> prepare(List<Edit> edits, Tag first, long highestStamp, long wallMillis) {
-        return prepare(edits, first, highestStamp, wallMillis, records -> records.forEach(this::lookUp));
+        return prepare(edits, first, new StampChooser().outrankingAll(edits.size(), highestStamp, wallMillis));
+    }
+
+    /** With stamps that have been chosen already. */
+    public List<Write> prepare(List<Edit> edits, Tag first, long[] stamps) {
+        return prepare(edits, first, stamps, records -> records.forEach(this::lookUp));
     }
 
     /**
@@ -45,8 +49,7 @@ public final class WritePreparer {
      * @param lookUp must {@link RecordEdits#takeInto take} each record's edits into its standing, in any order and on
      *     any threads. No standing is needed after that, so a batch's are never all in memory at once.
      */
-    public static List<Write> prepare(
-            List<Edit> edits, Tag first, long highestStamp, long wallMillis, Consumer<List<RecordEdits>> lookUp) {
+    public static List<Write> prepare(List<Edit> edits, Tag first, long[] stamps, Consumer<List<RecordEdits>> lookUp) {
         ReplacedBudget budget = new ReplacedBudget();
         Map<Key, RecordEdits> records = new LinkedHashMap<>();
         for (Edit edit : edits) {
@@ -54,9 +57,9 @@ public final class WritePreparer {
                 records.computeIfAbsent(edit.key(), key -> new RecordEdits(key, budget));
             }
         }
-        long[] stamps = new long[edits.size()];
+
         for (int i = 0; i < edits.size(); i++) {
-            stamps[i] = Stamps.next(i == 0 ? highestStamp : stamps[i - 1], wallMillis);
+
             if (records.get(edits.get(i).key()) instanceof RecordEdits record) {
                 record.add(edits.get(i), new Tag(first.clock(), first.tick() + i), stamps[i]);
             }

@@ -22,7 +22,7 @@ import tideline.store.memtable.LiveValueCache;
  * have given the same writes. A real store forgets who wrote what at each flush. This one never does, so the cache is
  * trusted as far as it ever can be.
  */
-final class CheckedWritePreparer {
+public final class CheckedWritePreparer {
     /** Small enough to overflow in a run with many keys. */
     private static final int CACHE_BYTES = 20_000;
 
@@ -41,10 +41,22 @@ final class CheckedWritePreparer {
         Records records = new Records(shown);
         shownAtStep.put(records.step(), shown.writes());
         List<Write> writes = liveValueCache.prepare(records, edits, writer, first, wallMillis);
-        List<Write> afresh = new WritePreparer(lineage, writer, shown::stateOf)
-                .prepare(edits, first, shown.highestStamp(), wallMillis);
+        List<Write> afresh =
+                new WritePreparer(lineage, writer, shown::stateOf).prepare(edits, first, checkedStamps(writes, shown));
         Violation.unless(writes.equals(afresh), "the cache made %s, and the records make %s", writes, afresh);
         return writes;
+    }
+
+    /** Fails unless each write outranks all that came before it in its record. */
+    public static long[] checkedStamps(List<Write> writes, StoreContents shown) {
+        Map<Key, Long> highest = new HashMap<>();
+        for (Write write : writes) {
+            long before = highest.computeIfAbsent(
+                    write.key(), key -> shown.stateOf(key).highestStamp());
+            Violation.unless(write.stamp() > before, "%s does not outrank the stamp %d in its record", write, before);
+            highest.put(write.key(), write.stamp());
+        }
+        return writes.stream().mapToLong(Write::stamp).toArray();
     }
 
     private final class Records implements LiveValueCache.Records {

@@ -26,6 +26,7 @@ import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
+import tideline.simulator.store.CheckedWritePreparer;
 import tideline.simulator.store.OpenHandles;
 import tideline.simulator.store.VirtualStoreHost;
 import tideline.simulator.store.WatchedInstaller;
@@ -181,7 +182,7 @@ final class ShippedStore implements AuditedStore {
                 first,
                 wallMillis);
         List<Write> wanted = new WritePreparer(lineage, writer, shown::stateOf)
-                .prepare(edits, first, shown.highestStamp(), wallMillis);
+                .prepare(edits, first, CheckedWritePreparer.checkedStamps(writes, shown));
         ReadAudit.requireSameEffect(writes, wanted, shown);
         fleet.ledger().propose(writes, writer, shown.writes());
         return writes;

@@ -39,7 +39,7 @@ public interface Store extends AutoCloseable {
 
     /**
      * Makes writes of a writer's edits, with consecutive ticks from {@code first}. Each sees the edits before it, and
-     * its stamp outranks theirs and that of everything applied. Changes nothing that is shown. On the local thread.
+     * its stamp outranks all that came before it in its record. Changes nothing that is shown. On the local thread.
      *
      * @param choose picks the edits, given the very view that their writes are made from. So a write never replaces a
      *     value that arrived after its precondition was checked.

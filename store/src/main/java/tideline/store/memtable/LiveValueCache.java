@@ -2,9 +2,11 @@ package tideline.store.memtable;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
@@ -23,7 +25,9 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.LiveValueIndex;
 import tideline.record.origin.RecordEdits;
+import tideline.record.origin.StampChooser;
 import tideline.record.origin.WritePreparer;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.work.WorkerPool;
 
 /**
@@ -71,6 +75,8 @@ public final class LiveValueCache {
     private final int[] seen = new int[SEEN_KEYS];
 
     private @Nullable Tag next;
+    private StampChooser stamps = new StampChooser();
+    private long stampedClock;
 
     public LiveValueCache(Lineage lineage, long maxBytes) {
         this.lineage = lineage;
@@ -86,33 +92,56 @@ public final class LiveValueCache {
         }
         next = null;
         Map<Key, Known> kept = new ConcurrentHashMap<>();
-        List<Write> writes = WritePreparer.prepare(edits, first, view.highestStamp(), wallMillis, records -> {
-            Set<Key> recurring =
-                    records.stream().map(RecordEdits::key).filter(this::recurs).collect(toSet());
-            AtomicLong keptBytes = new AtomicLong();
-            forEach(records, record -> {
-                if (record.isWide()) {
-                    record.takeInParts(view.find(record.key()), lineage, writer);
-                    return;
-                }
-                Found found = find(record, view, writer, first.clock());
-                LiveValueIndex liveValues = found.liveValues();
-                record.takeInto(liveValues);
-                long bytes = liveValues.sizeBytes();
-                boolean isWorthKeeping = found.isCostly() || recurring.contains(record.key());
-                if (isWorthKeeping && liveValues.isComplete() && reserve(keptBytes, bytes)) {
-                    kept.put(record.key(), new Known(liveValues, view.step(), bytes));
-                }
-            });
-        });
+        List<Write> writes =
+                WritePreparer.prepare(edits, first, stampsFor(view, edits, first.clock(), wallMillis), records -> {
+                    Set<Key> recurring = records.stream()
+                            .map(RecordEdits::key)
+                            .filter(this::recurs)
+                            .collect(toSet());
+                    AtomicLong keptBytes = new AtomicLong();
+                    forEach(records, record -> {
+                        if (record.isWide()) {
+                            record.takeInParts(view.find(record.key()), lineage, writer);
+                            return;
+                        }
+                        Found found = find(record, view, writer, first.clock());
+                        LiveValueIndex liveValues = found.liveValues();
+                        record.takeInto(liveValues);
+                        long bytes = liveValues.sizeBytes();
+                        boolean isWorthKeeping = found.isCostly() || recurring.contains(record.key());
+                        if (isWorthKeeping && liveValues.isComplete() && reserve(keptBytes, bytes)) {
+                            kept.put(record.key(), new Known(liveValues, view.step(), bytes));
+                        }
+                    });
+                });
         edits.forEach(edit -> known.remove(edit.key()));
         kept.forEach(known::put);
         next = new Tag(first.clock(), first.tick() + writes.size());
         return writes;
     }
 
+    private long[] stampsFor(Records view, List<Edit> edits, long clock, long wallMillis) {
+        stamps = clock == stampedClock ? stamps : new StampChooser();
+        stampedClock = clock;
+        if (!stamps.needsRecords(view.highestStamp(), wallMillis)) {
+            return stamps.outrankingAll(edits.size(), view.highestStamp(), wallMillis);
+        }
+        Map<Key, Long> highest = new ConcurrentHashMap<>();
+        forEach(edits.stream().map(Edit::key).distinct().toList(), key -> highest.put(key, highestStampIn(view, key)));
+        return stamps.outrankingEach(edits, key -> Objects.requireNonNull(highest.get(key)), wallMillis);
+    }
+
+    /** A {@code latest} write needs nothing else of its record, and is saved even if that cannot be read. */
+    private static long highestStampIn(Records view, Key key) {
+        try {
+            return view.find(key).highestStamp();
+        } catch (StoreDamagedException | UncheckedIOException _) {
+            return view.highestStamp();
+        }
+    }
+
     /** Many are read on several threads, since each may have to wait for the disk. */
-    private static void forEach(List<RecordEdits> records, Consumer<RecordEdits> task) {
+    private static <T> void forEach(List<T> records, Consumer<T> task) {
         int readers = Math.clamp(records.size() / KEYS_TO_A_READER, 1, MOST_READERS);
         if (readers == 1) {
             records.forEach(task);

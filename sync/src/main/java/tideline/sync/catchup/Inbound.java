@@ -376,6 +376,9 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     /** @param continues whether the source has taken account of what is staged */
     private void follow(TransferPlan plan, VerdictReply given, boolean continues) {
+        if (plan != TransferPlan.DELTA) {
+            installation.noteSource(peer);
+        }
         if (continues && plan != TransferPlan.DELTA && !staged.isEmpty()) {
             env.report(new ReplicaEvent.TransferResumed(peer.name(), plan));
         }

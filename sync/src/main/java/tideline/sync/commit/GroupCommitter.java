@@ -126,6 +126,10 @@ public final class GroupCommitter {
         if (committing) {
             return;
         }
+        if (env.runningClock().isOvertaken()) {
+            leaveClock();
+            return;
+        }
         List<Request> group = takeRequests();
         // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
         // And one that has just waited for a slice of a backlog does not wait for another.
@@ -139,8 +143,8 @@ public final class GroupCommitter {
         logging = slice;
         gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
         List<List<Edit>> edits = group.stream().map(Request::edits).toList();
-        long wallMillis = env.loop().wallMillis();
-        env.loop().offload(Lane.COMMIT, () -> tryCommit(edits, slice, wallMillis), attempt -> {
+        LogWriter.Moment now = now();
+        env.loop().offload(Lane.COMMIT, () -> tryCommit(edits, slice, now), attempt -> {
             committing = false;
             logging = List.of();
             switch (attempt) {
@@ -151,6 +155,41 @@ public final class GroupCommitter {
             env.changed();
             commitNext();
         });
+    }
+
+    private LogWriter.Moment now() {
+        return new LogWriter.Moment(
+                env.loop().wallMillis(), env.nowMillis(), env.host().random().nextLong());
+    }
+
+    /** Clients' writes wait for this, since a copy must not undo a later write. */
+    private void leaveClock() {
+        committing = true;
+        LogWriter.Moment now = now();
+        env.loop().offload(Lane.COMMIT, () -> tryToCopy(now), attempt -> {
+            if (attempt instanceof Committed(var commit)) {
+                committing = false;
+                if (commit.writes().isEmpty()) {
+                    env.report(new ReplicaEvent.ClockOvertaken());
+                }
+                announce(List.of(), List.of(), commit);
+                env.changed();
+            } else if (attempt instanceof NoRoom(long roomBytes)) {
+                suspects = 0;
+                refuse(takeRequests(), List.of(), roomBytes);
+                env.loop().schedule(RETRY_MILLIS, this::leaveClock);
+            }
+        });
+    }
+
+    private Attempt tryToCopy(LogWriter.Moment now) {
+        LogWriter.Commit commit;
+        try {
+            commit = logWriter.copyUnsent(now);
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        }
+        return show(commit);
     }
 
     /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */
@@ -172,15 +211,19 @@ public final class GroupCommitter {
         return true;
     }
 
-    private Attempt tryCommit(List<List<Edit>> edits, List<RemoteBatch> slice, long wallMillis) {
+    private Attempt tryCommit(List<List<Edit>> edits, List<RemoteBatch> slice, LogWriter.Moment now) {
         LogWriter.Commit commit;
         try {
-            commit = logWriter.commit(edits, slice, wallMillis);
+            commit = logWriter.commit(edits, slice, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         } catch (LogWriter.RequestFault fault) {
             return new Faulted(fault.reason);
         }
+        return show(commit);
+    }
+
+    private Attempt show(LogWriter.Commit commit) {
         if (!commit.writes().isEmpty()) {
             env.store().applyLocal(commit.writes(), commit.spans());
         }

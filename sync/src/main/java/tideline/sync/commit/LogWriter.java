@@ -3,6 +3,10 @@ package tideline.sync.commit;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.DiskFullException;
@@ -17,7 +21,10 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
 import tideline.store.api.StoreDamagedException;
+import tideline.sync.commit.RemoteBatch.Sender;
 import tideline.sync.host.Environment;
+import tideline.sync.host.MapGrowth;
+import tideline.sync.model.RunningClock;
 import tideline.sync.model.WriteOutcome;
 
 /**
@@ -32,6 +39,14 @@ final class LogWriter {
             List<WriteOutcome> answers,
             List<RemoteBatch.Outcome> outcomes) {}
 
+    /** What a commit needs of the loop's clocks and chance. */
+    record Moment(long wallMillis, long steadyMillis, long chance) {
+        /** A reverted machine draws the same numbers again, but not at the same time. */
+        long newClock() {
+            return chance ^ Long.rotateLeft(wallMillis, Integer.SIZE) ^ steadyMillis;
+        }
+    }
+
     /** One of the requests could not be made into writes. */
     static final class RequestFault extends Exception {
         final RuntimeException reason;
@@ -42,17 +57,26 @@ final class LogWriter {
         }
     }
 
+    /** The two clocks are read a moment apart, and time daemons step the wall clock by fractions of a second. */
+    private static final long JUMP_MILLIS = 2_000;
+
     private final Environment env;
 
-    /** Opened by the first write, so that a restart without writes leaves no trace in the fleet's lineage. */
-    private final long clock;
+    /** Opened by its first write, so that a restart without writes leaves no trace in the fleet's lineage. */
+    private final RunningClock running;
+
+    /** How far the wall clock was ahead of the steady one, at the last look. */
+    private long wallOffsetMillis;
+
+    private @Nullable UnsentCopies copying;
 
     private long lastTick;
     private CausalContext logged;
 
     LogWriter(Environment env) {
         this.env = env;
-        this.clock = env.host().random().nextLong();
+        this.running = env.runningClock();
+        this.wallOffsetMillis = env.loop().wallMillis() - env.nowMillis();
         this.logged = env.causalContext(env.newest());
     }
 
@@ -60,7 +84,9 @@ final class LogWriter {
      * @throws DiskFullException if nothing was logged
      * @throws RequestFault likewise
      */
-    Commit commit(List<List<Edit>> requests, List<RemoteBatch> deliveries, long wallMillis) throws RequestFault {
+    Commit commit(List<List<Edit>> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
+        long wallMillis = now.wallMillis();
+        leaveClockIfTimeJumped(now);
         var preconditions = new Preconditions(requests);
         FittedWrites fitted;
         List<Block> blocks;
@@ -82,7 +108,7 @@ final class LogWriter {
         for (RemoteBatch batch : deliveries) {
             try {
                 MalformedException.unless(!rejected.contains(batch.origin()), "follows a rejected block");
-                List<Block> fresh = fit(batch.blocks());
+                List<Block> fresh = fit(batch, blocks);
                 blocks.addAll(fresh);
                 long freshWrites = Blocks.writeCount(fresh);
                 logEnd += freshWrites;
@@ -93,9 +119,11 @@ final class LogWriter {
                 forgetAllBut(blocks);
             }
         }
+        running.useThrough(lastTick + writes.size());
         try {
             env.log().append(blocks, env.steadyWallMillis());
         } catch (DiskFullException e) {
+            running.useThrough(lastTick);
             forgetAllBut(List.of());
             throw e;
         }
@@ -103,18 +131,68 @@ final class LogWriter {
         return new Commit(writes, spans, preconditions.outcomes(fitted.tags()), outcomes);
     }
 
+    /**
+     * One step of leaving a clock that has been overtaken. Nothing else may be committed until that is over.
+     *
+     * @throws DiskFullException if nothing was logged
+     */
+    Commit copyUnsent(Moment now) {
+        if (copying == null) {
+            leaveClockIfTimeJumped(now);
+        }
+        UnsentCopies copies = copying == null
+                ? new UnsentCopies(env, running.id(), running.sentTick(), lastTick, ~now.newClock())
+                : copying;
+        List<Write> writes = copies.next();
+        if (writes.isEmpty()) {
+            copying = null;
+            leaveClock(now);
+            return new Commit(List.of(), List.of(), List.of(), List.of());
+        }
+        copying = copies;
+        open(copies.clock());
+        // The store makes room for local writes as it prepares them.
+        env.store().prepare(List.of(), env.name(), writes.getFirst().tag(), now.wallMillis());
+        List<Block> blocks = Blocks.encode(writes, env.lineage());
+        env.log().append(blocks, env.steadyWallMillis());
+        forgetAllBut(List.of());
+        return new Commit(writes, blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
+    }
+
     void raise(ClockMap installed) {
         env.log().raise(installed);
         forgetAllBut(List.of());
     }
 
-    private List<Write> prepare(Preconditions preconditions, long wallMillis) {
+    /**
+     * A machine that was reverted with its memory has no other sign of it while it is cut off, and would use its tags
+     * again. Its unsent writes are not copied, since they may well have been sent, and replaced, in the time that it lost.
+     */
+    private void leaveClockIfTimeJumped(Moment now) {
+        long offsetMillis = now.wallMillis() - now.steadyMillis();
+        if (Math.abs(offsetMillis - wallOffsetMillis) > JUMP_MILLIS) {
+            leaveClock(now);
+        }
+        wallOffsetMillis = offsetMillis;
+    }
+
+    private void leaveClock(Moment now) {
+        running.replace(now.newClock());
+        lastTick = 0;
+    }
+
+    private void open(long clock) {
         if (!env.lineage().knows(clock)) {
             // Holding this clock will imply holding its parents, so they must be both logged and readable.
             ClockMap own = env.store().applied().writtenBy(env.name(), env.lineage());
             ClockMap parents = own.meet(logged);
             env.lineage().add(new Clock(clock, env.name(), parents.heads()));
         }
+    }
+
+    private List<Write> prepare(Preconditions preconditions, long wallMillis) {
+        long clock = running.id();
+        open(clock);
         long loggedTick = logged.tickOf(clock);
         Invariant.require(
                 loggedTick == lastTick,
@@ -125,23 +203,48 @@ final class LogWriter {
     }
 
     /** The blocks without the writes that are logged already. Most are wholly new, and pass through untouched. */
-    private List<Block> fit(List<Block> blocks) {
+    private List<Block> fit(RemoteBatch batch, List<Block> before) {
         List<Block> fresh = new ArrayList<>();
-        for (Block block : blocks) {
+        for (Block block : batch.blocks()) {
             TickRanges ranges = block.ranges();
             MalformedException.unless(logged.admits(ranges), "it would leave a hole");
-            int own = ranges.indexOf(clock);
-            MalformedException.unless(own < 0 || ranges.lastTick(own) <= lastTick, "it forges this replica's writes");
-            ranges.openings().forEach(env.lineage()::add);
+            int own = ranges.indexOf(running.id());
+            if (own >= 0 && ranges.lastTick(own) > lastTick) {
+                running.noteComing(env.causalContext(ClockMap.of(ranges.lastTags())));
+                throw new MalformedException("it has writes of this replica's running clock that were not made here");
+            }
             long held = logged.overlap(ranges);
-            if (held == 0) {
-                fresh.add(block);
-            } else if (held < block.writeCount()) {
-                fresh.addAll(Blocks.without(List.of(block), logged));
+            for (Block part : held == 0 ? List.of(block) : Blocks.without(List.of(block), logged)) {
+                if (batch.origin().sender() instanceof Sender sender) {
+                    requireBearable(part, sender, () -> newestAfter(before, fresh));
+                }
+                part.ranges().openings().forEach(env.lineage()::add);
+                fresh.add(part);
             }
             logged.add(ranges);
         }
         return fresh;
+    }
+
+    /** What a sound block can still do, to every replica that it reaches. */
+    private void requireBearable(Block block, Sender sender, Supplier<ClockMap> newest) {
+        block.requireReachableStamps(() -> env.countWrites(newest.get()));
+        TickRanges ranges = block.ranges();
+        ClockMap heads = env.newest();
+        if (sender.isCaller()
+                && IntStream.range(0, ranges.size()).anyMatch(i -> heads.headTick(ranges.clock(i)) == 0)) {
+            ClockMap before = newest.get();
+            MalformedException.unless(
+                    env.mapGrowth().allows(sender.name(), before, before.advance(ranges)), MapGrowth.REFUSAL);
+        }
+    }
+
+    private ClockMap newestAfter(List<Block> before, List<Block> fresh) {
+        ClockMap newest = env.newest();
+        for (Block block : Stream.concat(before.stream(), fresh.stream()).toList()) {
+            newest = newest.advance(block.ranges());
+        }
+        return newest;
     }
 
     private void forgetAllBut(List<Block> appending) {

@@ -2,6 +2,7 @@ package tideline.sync.commit;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 
@@ -14,7 +15,15 @@ public record RemoteBatch(Origin origin, List<Block> blocks, boolean backlog, Co
     /** The stream that they came by. Its deliveries are logged in order, and none after one is rejected. */
     public interface Origin {
         boolean isClosed();
+
+        /** Null if they come from this replica's own disk. */
+        default @Nullable Sender sender() {
+            return null;
+        }
     }
+
+    /** @param isCaller see {@link Peer#isCaller} */
+    public record Sender(String name, boolean isCaller) {}
 
     public sealed interface Outcome {}
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.record.block.Block;
@@ -39,8 +40,9 @@ record BroadcastBatch(
         List<Block> others = new ArrayList<>();
         for (Block block : logged) {
             TickRanges ranges = block.ranges();
-            // A clock's first write depends on its parents.
+            // A clock's first write depends on its parents, and a reserved stamp on the number of writes before it.
             if (ranges.size() == 1
+                    && !Stamps.isReserved(block.highestStamp())
                     && ranges.openings().isEmpty()
                     && ranges.lastTick(0) <= movable.getOrDefault(ranges.clock(0), 0L)) {
                 uploads.computeIfAbsent(ranges.clock(0), _ -> new ArrayList<>()).add(block);

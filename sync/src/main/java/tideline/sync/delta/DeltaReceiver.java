@@ -91,6 +91,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private final UnloggedBytes unlogged;
     private final Environment env;
     private final Peer peer;
+    private final RemoteBatch.Sender sender;
     private final Listener link;
     private final VerdictReply reply;
     private final ReceiveWindow window;
@@ -130,6 +131,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         this.confirmations = confirmations;
         this.peer = peer;
         this.link = link;
+        sender = new RemoteBatch.Sender(peer.name(), peer.isCaller());
         this.reply = reply;
         window = new ReceiveWindow(peer, reply.stream());
         eta = new EtaEstimator(env.nowMillis(), reply.verdict().missingWrites());
@@ -203,6 +205,11 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     }
 
     @Override
+    public RemoteBatch.Sender sender() {
+        return sender;
+    }
+
+    @Override
     public boolean isOver() {
         return false;
     }
@@ -240,10 +247,9 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private Checked check(List<byte[]> encoded) {
         try {
             List<Block> blocks = encoded.stream().map(Block::parse).toList();
-            for (Block block : blocks) {
-                MalformedException.unless(Stamps.isLegal(block.highestStamp()), "illegal stamp");
-            }
+
             env.store().verify(blocks);
+            blocks.forEach(Block::requireParentsFirst);
             return new Sound(blocks);
         } catch (MalformedException e) {
             return new Unsound("bad block: " + Objects.toString(e.getMessage()));

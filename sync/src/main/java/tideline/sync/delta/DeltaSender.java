@@ -191,7 +191,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         window.confirm(messages, env.nowMillis(), sent -> {
             confirmedThrough = sent.through();
             unconfirmedBacklog -= sent.writes();
-            confirmations.confirm(peer, isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY);
+            ClockMap own = isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY;
+            env.runningClock().notePeerHolds(own, peer.isNeighbour());
+            confirmations.confirm(peer, own);
         });
         // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
         lagging = env.log().extent().end() - confirmedThrough > env.tuning().liveWrites();

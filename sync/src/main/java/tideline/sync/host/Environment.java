@@ -12,6 +12,7 @@ import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
+import tideline.sync.model.RunningClock;
 import tideline.sync.model.SyncTuning;
 
 /**
@@ -25,6 +26,8 @@ public record Environment(
         Host host,
         Storage storage,
         LinkCounters counters,
+        RunningClock runningClock,
+        MapGrowth mapGrowth,
         Runnable onChange,
         long logOffsetMillis) {
     public Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange) {
@@ -33,6 +36,8 @@ public record Environment(
                 host,
                 storage,
                 new LinkCounters(),
+                new RunningClock(host.random().nextLong()),
+                new MapGrowth(host.revocations(), storage.log().extent().newest()),
                 onChange,
                 storage.log().resumeMillis(host.loop().wallMillis())
                         - host.loop().nowMillis());
@@ -86,6 +91,10 @@ public record Environment(
 
     public CausalContext causalContext(ClockMap map) {
         return new CausalContext(lineage(), map);
+    }
+
+    public long countWrites(ClockMap map) {
+        return causalContext(ClockMap.EMPTY).countMissing(map);
     }
 
     public void report(ReplicaEvent event) {

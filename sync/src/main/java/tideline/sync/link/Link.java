@@ -43,6 +43,9 @@ public final class Link implements Connection.Listener, Peer {
     public interface Owner {
         boolean isRestoring();
 
+        /** Whether this name has answered at one of the addresses that the operator gave. */
+        boolean isNamedPeer(String name);
+
         void onGreeted(Link link);
 
         /** A {@link WaitWanted} or a {@link WaitQuoted}, which take the place of the maps. */
@@ -229,6 +232,11 @@ public final class Link implements Connection.Listener, Peer {
     @Override
     public boolean isNeighbour() {
         return isNeighbour;
+    }
+
+    @Override
+    public boolean isCaller() {
+        return isNeighbour || !owner.isNamedPeer(name());
     }
 
     @Override

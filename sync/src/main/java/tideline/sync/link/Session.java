@@ -363,6 +363,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     }
 
     private void notePeerHolds(MapAnnouncement announcement) {
+        env.runningClock().notePeerHolds(announcement.newest(), link.isNeighbour());
         outbound.notePeerHolds(announcement.newest());
         CausalContext held = heldByPeer();
         confirmations.confirm(link, held);

@@ -1,5 +1,6 @@
 package tideline.sync.snapshot;
 
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.sync.commit.Applier;
@@ -7,11 +8,13 @@ import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.VisibleMap;
 import tideline.sync.host.Environment;
+import tideline.sync.host.MapGrowth;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
+import tideline.sync.wire.Peer;
 
 /**
  * Installs the staged transfer once it is complete, while local reads and writes go on:
@@ -63,6 +66,9 @@ public final class SnapshotInstallation {
      * transfer, which is only a convenience, waits until a peer has these.
      */
     private ClockMap uploadFirst;
+
+    /** The last to add to the transfer, of the peers whose new writers are counted. */
+    private @Nullable String caller;
 
     public SnapshotInstallation(
             Environment env,
@@ -166,6 +172,10 @@ public final class SnapshotInstallation {
         staged.add(start);
     }
 
+    public void noteSource(Peer peer) {
+        caller = peer.isCaller() ? peer.name() : staged.isEmpty() ? null : caller;
+    }
+
     /** No log at hand covers the gap any more, so the transfer is no longer only a convenience. */
     public void stopWaitingForUpload() {
         uploadFirst = ClockMap.EMPTY;
@@ -184,11 +194,21 @@ public final class SnapshotInstallation {
     }
 
     private boolean isDue() {
-        return staged.isComplete() && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
+        if (!staged.isComplete()) {
+            return false;
+        }
+        env.runningClock().noteComing(env.causalContext(staged.map()));
+        return !env.runningClock().isOvertaken() && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
     }
 
     private Phase drain() {
         if (staged.isOvertaken()) {
+            staged.discard();
+            return Phase.IDLE;
+        }
+        if (caller != null
+                && !env.mapGrowth().allows(caller, env.newest(), env.newest().join(staged.map(), env.lineage()))) {
+            env.report(new ReplicaEvent.Refused(caller, MapGrowth.REFUSAL));
             staged.discard();
             return Phase.IDLE;
         }

@@ -53,6 +53,7 @@ public final class SnapshotReceiver implements StreamReceiver {
             return;
         }
         if (offer.firstChunk() == 0) {
+
             boolean compacted = reply.verdict().kind() != Verdict.Kind.BELOW_CUTOFF;
             installation.stage(
                     new SpoolEntry.Start(

@@ -107,6 +107,10 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
                         && met.stream().noneMatch(contact -> contact.address().equals(route.address)));
     }
 
+    boolean hasReached(String name) {
+        return routes.stream().anyMatch(route -> name.equals(route.name));
+    }
+
     /** Goes on with a link that was dialled elsewhere, and has been greeted. */
     void adopt(Link link) {
         routes.stream()

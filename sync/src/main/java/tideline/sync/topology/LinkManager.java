@@ -241,6 +241,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
+    public boolean isNamedPeer(String name) {
+        return dialler.hasReached(name);
+    }
+
+    @Override
     public void onGreeted(Link link) {
         table.limitLinksOf(link);
         diallerOf(link).onGreeted(link);

@@ -15,6 +15,9 @@ public interface Peer {
     /** Whether both ends are trains. Such a link carries only deltas. */
     boolean isNeighbour();
 
+    /** Whether it is anyone but a depot that the operator named as a peer of this replica. */
+    boolean isCaller();
+
     /** How many trains get their writes through the peer. */
     int followers();
 

@@ -101,6 +101,7 @@ final class ChunkStager {
         if (ended) {
             return;
         }
+        requireReachableStamp();
         if (joiner != null) {
             joiner.breakOff();
         }
@@ -193,12 +194,21 @@ final class ChunkStager {
     private void end() {
         MalformedException.unless(
                 IntStream.range(0, map.size()).allMatch(i -> lineage.knows(map.clock(i))), "a clock is unknown");
+        requireReachableStamp();
         MalformedException.unless(shards.isEmpty(), "a shard is unfinished");
         if (joiner != null) {
             joiner.end();
         }
         startFiles(null);
         ended = true;
+    }
+
+    /** Only once the snapshot's clocks have come, since its writes cannot be counted without them. */
+    private void requireReachableStamp() {
+        if (Stamps.isReserved(highestStamp)) {
+            long writes = new CausalContext(lineage, ClockMap.EMPTY).countMissing(map);
+            MalformedException.unless(Stamps.isReachable(highestStamp, writes), "illegal stamp");
+        }
     }
 
     private RowCursor allRowsOf(byte[] page) {

@@ -7,7 +7,6 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
-import tideline.clock.Stamps;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.store.api.SnapshotInstaller;
@@ -148,13 +147,18 @@ final class SpoolLoader {
     private void loadTail(List<Block> blocks) {
         for (Block block : blocks) {
             CausalContext held = held();
-            MalformedException.unless(Stamps.isLegal(block.highestStamp()), "illegal stamp");
             MalformedException.unless(held.admits(block.ranges()), "it would leave a hole");
+            block.requireParentsFirst();
             block.ranges().openings().forEach(env.lineage()::add);
             // A value that came again could outlive a tombstone that has been reclaimed.
-            installer()
-                    .addWrites(
-                            held.overlap(block.ranges()) == 0 ? List.of(block) : Blocks.without(List.of(block), held));
+            List<Block> fresh =
+                    held.overlap(block.ranges()) == 0 ? List.of(block) : Blocks.without(List.of(block), held);
+            for (Block part : fresh) {
+                part.requireReachableStamps(() -> env.countWrites(floor.join(env.newest(), env.lineage())));
+                installer().addWrites(List.of(part));
+                floor = floor.join(ClockMap.of(part.ranges().lastTags()), env.lineage());
+            }
+
             floor = floor.join(ClockMap.of(block.ranges().lastTags()), env.lineage());
         }
     }

@@ -1,0 +1,71 @@
+package tideline.record.origin;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+import tideline.clock.LongTable;
+import tideline.clock.Stamps;
+import tideline.record.Edit;
+import tideline.record.Key;
+
+/**
+ * Chooses the stamps of one clock's writes.
+ *
+ * <p>A write must outrank what its replica holds of its record, and the cheap way is to outrank every write that is
+ * held. But after one stamp from years ahead, all replicas would count up from that, and "the newest wins" would be over.
+ * So while the store has such a stamp, each record is read, and only writes to the records that have one follow it.
+ */
+public final class StampChooser {
+    /** A stamp that is no further ahead than this is put down to ordinary differences between wall clocks. */
+    private static final long MOST_AHEAD_MILLIS = 60_000;
+
+    private static final int MOST_REMEMBERED = 1 << 16;
+
+    /** The highest that it has given, of those that did not follow a record's stamp from far ahead. */
+    private long last;
+
+    /**
+     * Those others, by a hash of the key. The merge rules need a clock's stamps to rise within a record, and the record
+     * itself forgets a value once that is deleted.
+     */
+    private final LongTable givenAhead = new LongTable(0);
+
+    private int remembered;
+
+    /** Whether the records must be read. */
+    public boolean needsRecords(long highestStamp, long wallMillis) {
+        // With that many records ahead, this replica's own wall clock is probably what is wrong.
+        return isFarAhead(highestStamp, wallMillis) && remembered < MOST_REMEMBERED;
+    }
+
+    /** @param highestStamp of all the writes that are held */
+    public long[] outrankingAll(int edits, long highestStamp, long wallMillis) {
+        long[] stamps = new long[edits];
+        for (int i = 0; i < edits; i++) {
+            stamps[i] = Stamps.next(i == 0 ? highestStamp : stamps[i - 1], wallMillis);
+            last = Math.max(last, stamps[i]);
+        }
+        return stamps;
+    }
+
+    /** @param highestIn the highest stamp of a record as it is held */
+    public long[] outrankingEach(List<Edit> edits, ToLongFunction<Key> highestIn, long wallMillis) {
+        long[] stamps = new long[edits.size()];
+        for (int i = 0; i < stamps.length; i++) {
+            Key key = edits.get(i).key();
+            long hash = (long) key.collection().hashCode() << Integer.SIZE
+                    ^ key.id().hashCode();
+            long held = Math.max(highestIn.applyAsLong(key), givenAhead.get(hash));
+            stamps[i] = Stamps.next(Math.max(last, held), wallMillis);
+            if (held > last && isFarAhead(held, wallMillis)) {
+                remembered += givenAhead.raise(hash, stamps[i]) == 0 ? 1 : 0;
+            } else {
+                last = stamps[i];
+            }
+        }
+        return stamps;
+    }
+
+    private static boolean isFarAhead(long stamp, long wallMillis) {
+        return Stamps.millis(stamp) - MOST_AHEAD_MILLIS > wallMillis;
+    }
+}

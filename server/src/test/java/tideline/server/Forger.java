@@ -1,0 +1,153 @@
+package tideline.server;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.List;
+import java.util.stream.Stream;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
+import tideline.clock.Clock;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.clock.Verdict;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.server.net.Address;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Codec;
+import tideline.sync.wire.Message;
+
+/** A member that speaks the link protocol by hand, as the thief of a train could. */
+final class Forger implements AutoCloseable {
+    private final Socket socket = new Socket();
+    private final Codec codec = new Codec();
+    private final Lineage lineage = new Lineage();
+    private final ClockMap victimsMap;
+    private long stream;
+    private long messages;
+
+    /** @param claimed the map that it says it holds */
+    Forger(TestServer victim, ClockMap claimed) throws IOException {
+        socket.connect(Address.parse(victim.listenAddress()).resolve());
+        socket.setSoTimeout(60_000);
+        Message.Hello hello = next(Message.Hello.class);
+        codec.agreeOn(3);
+        send(new Message.Hello(3, "stolen", Role.TRAIN, socket.getLocalPort(), hello.membership()));
+        send(new Message.MapAnnouncement(claimed, false, true, false));
+        victimsMap = next(Message.MapAnnouncement.class).newest();
+        send(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
+        beat();
+    }
+
+    static Write put(long clock, long tick, long stamp, String id) {
+        return new Write(
+                new Tag(clock, tick),
+                stamp,
+                Op.PUT,
+                Merge.LATEST,
+                new Key("notes", id),
+                List.of(Field.of("by", "\"thief\"")),
+                List.of());
+    }
+
+    ClockMap victimsMap() {
+        return victimsMap;
+    }
+
+    /** Clocks that are not in its lineage are made up. */
+    Block blockOf(List<Write> writes) {
+        writes.forEach(write -> lineage.add(new Clock(write.tag().clock(), "stolen", List.of())));
+        return Blocks.encode(writes, lineage).getFirst();
+    }
+
+    /** Whether the victim logged it. If not, it has ended the link. */
+    boolean upload(byte[] block) throws IOException {
+        try {
+            if (messages == 0) {
+                answer(Verdict.Kind.DELTA);
+            }
+            send(new Message.Writes(stream, ++messages, false, List.of(block)));
+            while (next(Message.Ack.class).messages() < messages) {
+                beat();
+            }
+            return true;
+        } catch (EOFException | SocketException _) {
+            return false;
+        }
+    }
+
+    /** Of no records at all, and with every tombstone reclaimed. Returns once the victim says that it holds that map. */
+    void installSnapshotOf(ClockMap map) throws IOException {
+        answer(Verdict.Kind.BELOW_CUTOFF);
+        send(new Message.Offer(stream, 1, ClockMap.EMPTY, map, 0));
+        var start = new ByteWriter().fixedLong(1);
+        map.writeTo(start);
+        var reclaimed = new ByteWriter();
+        map.writeTo(reclaimed);
+        send(new Message.Chunk(stream, 3, chunk(0, 0, start)));
+        send(new Message.Chunk(stream, 3, chunk(9, 1, reclaimed.oneByte(0))));
+        send(new Message.Chunk(stream, 3, chunk(5, 2, new ByteWriter())));
+        send(new Message.SnapshotSent(stream));
+        while (next(Message.MapAnnouncement.class).newest().equals(victimsMap)) {
+            beat();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private static byte[] chunk(int kind, int number, ByteWriter payload) {
+        var out = new ByteWriter()
+                .oneByte(5)
+                .oneByte(kind)
+                .fixedLong(1)
+                .varLong(number)
+                .raw(payload.toBytes());
+        return out.fixedInt(Checksums.of(out.buffer(), 0, out.size())).toBytes();
+    }
+
+    private void answer(Verdict.Kind kind) throws IOException {
+        stream = next(Message.Request.class).stream();
+        send(new Message.VerdictReply(stream, new Verdict(kind, 1), 0, 1, false));
+    }
+
+    private void beat() throws IOException {
+        var status = new Message.PeerStatus(ReplicaState.CURRENT, false, true, List.of(), 0, 0);
+        send(new Message.Heartbeat(0, Long.MAX_VALUE, 0, 0, 0, status));
+    }
+
+    private void send(Message message) throws IOException {
+        var frame = new ByteWriter();
+        Stream.of(codec.encode(message)).forEach(frame::raw);
+        socket.getOutputStream().write(new ByteWriter().sized(frame.toBytes()).toBytes());
+    }
+
+    private <T extends Message> T next(Class<T> kind) throws IOException {
+        var in = new DataInputStream(socket.getInputStream());
+        while (true) {
+            int length = 0;
+            for (int shift = 0, next = 0x80; next >= 0x80; shift += 7) {
+                next = in.readUnsignedByte();
+                length |= (next & 0x7f) << shift;
+            }
+            byte[] frame = new byte[length];
+            in.readFully(frame);
+            Message message = codec.decode(frame);
+            if (kind.isInstance(message)) {
+                return kind.cast(message);
+            }
+        }
+    }
+}

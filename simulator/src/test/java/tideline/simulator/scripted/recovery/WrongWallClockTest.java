@@ -1,0 +1,79 @@
+package tideline.simulator.scripted.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+
+/** What a wall clock that is wrong, or that jumps, does to later writes. */
+class WrongWallClockTest extends Script {
+    private static final long TEN_YEARS_MILLIS = Duration.ofDays(3650).toMillis();
+
+    private Machine depot;
+    private Machine train;
+
+    @BeforeEach
+    void addFleet() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+    }
+
+    @RepeatedTest(SEEDS)
+    void oneWriteFromYearsAheadLeavesTheNewestWinningInEveryOtherRecord() {
+        writeFromYearsAhead("spoilt");
+        fleet.network().isolate(train);
+        for (int n = 0; n < 5; n++) {
+            save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "100"));
+        }
+        fleet.runFor(ofSeconds(5));
+        save(depot, Op.PUT, Merge.LATEST, "wear", Field.of("um", "900"));
+
+        finish();
+
+        assertEquals(List.of(Field.of("um", "900")), read(train, "wear").body());
+    }
+
+    @RepeatedTest(SEEDS)
+    void laterWritesToThatRecordStillWin() {
+        writeFromYearsAhead("spoilt");
+        save(depot, Op.DELETE, Merge.KEEP, "spoilt");
+        save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "2"));
+        finish();
+        save(train, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "3"));
+
+        finish();
+
+        assertEquals(List.of(Field.of("um", "3")), read(depot, "spoilt").body());
+    }
+
+    /** That is all that a machine sees of having been reverted together with its memory, while it is cut off. */
+    @RepeatedTest(SEEDS)
+    void aReplicaWhoseWallClockJumpsUsesNoMoreTagsOfItsClock() {
+        save(train, Op.PUT, Merge.KEEP, "before");
+        train.jumpWallClock(10_000);
+        save(train, Op.PUT, Merge.KEEP, "after");
+
+        finish();
+
+        assertNotEquals(
+                read(depot, "before").tag().clock(), read(depot, "after").tag().clock());
+        assertEquals(1, depot.status().clockMapEntries());
+    }
+
+    private void writeFromYearsAhead(String id) {
+        train.jumpWallClock(TEN_YEARS_MILLIS);
+        save(train, Op.PUT, Merge.LATEST, id, Field.of("um", "1"));
+        train.jumpWallClock(-TEN_YEARS_MILLIS);
+        finish();
+    }
+}

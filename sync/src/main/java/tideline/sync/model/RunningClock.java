@@ -1,0 +1,57 @@
+package tideline.sync.model;
+
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+
+/**
+ * The clock under which this replica writes, and what its peers say of it. A peer that holds ticks of it which it has
+ * yet to use has <em>overtaken</em> it: either this machine was reverted together with its memory, or a thief has forged
+ * them. The two look alike, so neither is refused. The clock is given up instead. Thread-safe.
+ */
+public final class RunningClock {
+    private long id;
+    private long usedTick;
+    private long sentTick;
+    private boolean overtaken;
+
+    public RunningClock(long id) {
+        this.id = id;
+    }
+
+    public synchronized long id() {
+        return id;
+    }
+
+    /** Before the writes are logged, since a peer may have them before the commit is over. */
+    public synchronized void useThrough(long tick) {
+        usedTick = tick;
+    }
+
+    /** Only a head of this very clock counts, which a forged successor does not have. */
+    public synchronized void notePeerHolds(ClockMap map, boolean isNeighbour) {
+        long tick = map.headTick(id);
+        overtaken |= tick > usedTick;
+        sentTick = overtaken || isNeighbour ? sentTick : Math.max(sentTick, tick);
+    }
+
+    /** These writes are about to be taken from a peer. */
+    public synchronized void noteComing(CausalContext writes) {
+        overtaken |= writes.covers(id, usedTick + 1);
+    }
+
+    public synchronized boolean isOvertaken() {
+        return overtaken;
+    }
+
+    /** The last that a peer said that it held, before anything put such words in doubt. */
+    public synchronized long sentTick() {
+        return sentTick;
+    }
+
+    public synchronized void replace(long newId) {
+        id = newId;
+        usedTick = 0;
+        sentTick = 0;
+        overtaken = false;
+    }
+}
