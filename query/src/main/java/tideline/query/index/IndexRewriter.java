@@ -25,6 +25,7 @@ final class IndexRewriter {
     private final SecondaryIndex index;
     private final IndexSpace space;
     private final Supplier<View> views;
+    private Optional<SegmentMerge> smallMerge = Optional.empty();
     private Optional<SegmentMerge> largeMerge = Optional.empty();
 
     IndexRewriter(SecondaryIndex index, IndexSpace space, Supplier<View> views) {
@@ -39,9 +40,11 @@ final class IndexRewriter {
      * @param isHurried leaves what can wait until a backlog is over
      */
     boolean step(boolean isHurried) {
-        Optional<SegmentMerge> small = SegmentMerge.ofSmallLevels(index.state().levels());
-        if (small.isPresent()) {
-            merge(small.get());
+        // One that was chosen anew at each step could take the rows that it had just written, for ever.
+        smallMerge =
+                smallMerge.or(() -> SegmentMerge.ofSmallLevels(index.state().levels()));
+        if (smallMerge.isPresent()) {
+            smallMerge = smallMerge.filter(this::merge);
             return true;
         }
         if (!index.state().isBuilt()) {

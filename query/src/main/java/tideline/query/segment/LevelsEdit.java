@@ -19,6 +19,7 @@ public final class LevelsEdit implements AutoCloseable {
     private final Map<IndexSegment, BitSet> kills = new HashMap<>();
     private final List<IndexSegment> added = new ArrayList<>();
     private boolean closed;
+    private boolean continuesLevel;
 
     public LevelsEdit(SegmentFolder folder) {
         this.folder = folder;
@@ -31,6 +32,15 @@ public final class LevelsEdit implements AutoCloseable {
 
     synchronized boolean hasNewSegments() {
         return !added.isEmpty();
+    }
+
+    /** Says that its rows follow those of an earlier edit, and are to be in one level with them. */
+    void continueLevel() {
+        continuesLevel = true;
+    }
+
+    boolean continuesLevel() {
+        return continuesLevel;
     }
 
     /** Kills the row that a reader stands on. */

@@ -24,6 +24,9 @@ public record SegmentLevels(List<List<LiveSegment>> all) {
     /** Fewer rows make a level of their own, or rising ids would grow one level by a tiny segment at every step. */
     private static final int LEAST_ROWS_TO_EXTEND_A_LEVEL = Thresholds.of(8_192, 8);
 
+    /** With its entries. */
+    private static final int USUAL_ROW_BYTES = 256;
+
     /** Opens the segments that {@link #writeTo} listed. */
     public static HeldLevels readFrom(ByteReader in, SegmentFolder folder) {
         List<IndexSegment> opened = new ArrayList<>();
@@ -68,7 +71,7 @@ public record SegmentLevels(List<List<LiveSegment>> all) {
                         Arrays.compareUnsigned(level.getLast().segment().lastKey(), firstKey) < 0)
                 .max(Comparator.comparingLong(SegmentLevels::liveRows))
                 .orElse(null);
-        if (before == null || liveRows(added) < LEAST_ROWS_TO_EXTEND_A_LEVEL) {
+        if (before == null || (weight(added) < LEAST_ROWS_TO_EXTEND_A_LEVEL && !edit.continuesLevel())) {
             next.add(added);
         } else {
             next.set(
@@ -84,6 +87,16 @@ public record SegmentLevels(List<List<LiveSegment>> all) {
 
     static long liveRows(List<LiveSegment> level) {
         return level.stream().mapToLong(LiveSegment::liveRows).sum();
+    }
+
+    /** Its live rows, of which a wide one counts for as many usual ones as it takes to copy. */
+    static long weight(List<LiveSegment> level) {
+        long weight = 0;
+        for (LiveSegment live : level) {
+            long rowBytes = live.segment().bytes().byteSize() / live.segment().rowCount();
+            weight += live.liveRows() * Math.max(1, rowBytes / USUAL_ROW_BYTES);
+        }
+        return weight;
     }
 
     static long deadRows(List<LiveSegment> level) {

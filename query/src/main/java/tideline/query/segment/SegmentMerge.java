@@ -15,12 +15,15 @@ import tideline.base.budget.Thresholds;
 /**
  * Moves the live rows of some levels into one new level. Every level costs each look-up and each query a search, and
  * dead rows cost disk. It goes a segment at a time, so it never needs the disk twice over, and may be left at any step.
+ *
+ * <p>All its steps add to one level, however few rows a segment holds. So a merge that is run to its end leaves fewer
+ * levels or fewer dead rows, and merging comes to rest.
  */
 public final class SegmentMerge {
     private static final int FAN_IN = 4;
     private static final int LEAST_CLASS_ROWS = Thresholds.of(1_024, 2);
 
-    /** Levels below this size merge in one short step. */
+    /** Levels below this size merge in a few short steps. */
     private static final int SMALL_ROWS = Thresholds.of(1 << 16, 16);
 
     /** A level is rewritten once it has more than one dead row to so many live ones. */
@@ -29,7 +32,11 @@ public final class SegmentMerge {
     /** But not while its dead rows are so small a part of the whole index, as those of the hottest records are. */
     private static final int NEGLIGIBLE_PART = 16;
 
+    /** Each takes a block of memory while it is merged. */
+    private static final int MOST_LEVELS = 64;
+
     private final Set<IndexSegment> sources;
+    private boolean hasBegun;
 
     private SegmentMerge(List<List<LiveSegment>> levels) {
         sources = new SegmentLevels(levels).segments().map(LiveSegment::segment).collect(toSet());
@@ -38,7 +45,7 @@ public final class SegmentMerge {
     public static Optional<SegmentMerge> ofSmallLevels(SegmentLevels levels) {
         return crowdAmong(
                 levels.all().stream()
-                        .filter(level -> SegmentLevels.liveRows(level) < SMALL_ROWS)
+                        .filter(level -> SegmentLevels.weight(level) < SMALL_ROWS)
                         .toList(),
                 FAN_IN);
     }
@@ -52,6 +59,10 @@ public final class SegmentMerge {
 
     /** Hands over the next rows, until the edit has a new segment of them. Returns whether any are left. */
     public boolean step(SegmentLevels levels, LevelsEdit edit, Consumer<BlockTableReader> copy) {
+        if (hasBegun) {
+            edit.continueLevel();
+        }
+        hasBegun = true;
         var rows = new LiveRows(levels.only(sources::contains), new byte[0]);
         for (BlockTableReader row = rows.next(); row != null; row = rows.next()) {
             if (edit.hasNewSegments()) {
@@ -68,7 +79,7 @@ public final class SegmentMerge {
         return levels.stream().collect(groupingBy(SegmentMerge::sizeClass, TreeMap::new, toList())).values().stream()
                 .filter(crowd -> crowd.size() >= least)
                 .findFirst()
-                .map(SegmentMerge::new);
+                .map(crowd -> new SegmentMerge(crowd.subList(0, Math.min(crowd.size(), MOST_LEVELS))));
     }
 
     /** The largest level that is worth rewriting, and with it all smaller ones. */
@@ -85,6 +96,6 @@ public final class SegmentMerge {
     }
 
     private static int sizeClass(List<LiveSegment> level) {
-        return (Long.SIZE + 1 - Long.numberOfLeadingZeros(SegmentLevels.liveRows(level) / LEAST_CLASS_ROWS)) / 2;
+        return (Long.SIZE + 1 - Long.numberOfLeadingZeros(SegmentLevels.weight(level) / LEAST_CLASS_ROWS)) / 2;
     }
 }

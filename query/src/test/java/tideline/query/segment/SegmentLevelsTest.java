@@ -68,6 +68,31 @@ class SegmentLevelsTest {
     }
 
     @Test
+    void mergingComesToRestThoughSegmentsFillUpWithFewRows() {
+        for (int i = 0; i < 12; i++) {
+            change(600);
+        }
+
+        int steps = 0;
+        while (SegmentMerge.ofSmallLevels(current.levels()).orElse(null) instanceof SegmentMerge merge) {
+            for (boolean goesOn = true; goesOn; ) {
+                assertTrue(++steps < 1_000, "it merges for ever, with seed " + seed);
+                try (var edit = new LevelsEdit(folder)) {
+                    SegmentBuilder out = edit.newBuilder(0, SMALL_SEGMENT_BYTES);
+                    goesOn = merge.step(
+                            current.levels(),
+                            edit,
+                            row -> add(keyOf(row), row.value().fixedInt(), out));
+                    out.finish();
+                    commit(edit);
+                }
+            }
+        }
+
+        assertEquals(model, rowsOf(current.levels()), "seed " + seed);
+    }
+
+    @Test
     void aFlippedBitAnywhereInASavedSegmentIsAFailureAndNeverAWrongRow() throws Exception {
         change(150);
         folder.makeDurable(current.levels());
