@@ -58,6 +58,7 @@ def queries_under_faults(trial):
     for replica in fleet.replicas:
         assets.repeat(lambda replica=replica: ask(replica), 0.1)
     injure(trial, 25)
+    trial.check("indexes", until((train.data / "indexes").exists, 90), "the train has saved no index")
     train.kill()
     past = train.copy_disk()
     train.start()

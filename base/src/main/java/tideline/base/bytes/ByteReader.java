@@ -91,6 +91,10 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, start, start + length);
     }
 
+    public void copyTo(ByteWriter out, int length) {
+        out.raw(bytes, skip(length), length);
+    }
+
     public byte[] sized() {
         return raw(count(1));
     }

@@ -73,7 +73,7 @@ final class FieldRow {
                 if (code % 2 == 0) {
                     segment.dictionary(column).append(code / 2, values.bytes());
                 } else {
-                    values.bytes().raw(row.valueBytes(), in.skip(code / 2), code / 2);
+                    in.copyTo(values.bytes(), code / 2);
                 }
                 version.values[column] = values.endValue();
             }

@@ -12,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tideline.base.budget.Thresholds;
 import tideline.query.CandidateSource;
 import tideline.query.Collation;
 import tideline.query.CollectionScan;
@@ -37,6 +38,9 @@ import tideline.store.api.View;
  * places say too little, and then walks the rest in order.
  */
 final class IndexScan implements CandidateSource {
+    /** An ordered walk stands in every segment at once, on a block of entries and one of rows. They share this much. */
+    private static final int MAX_KEPT_BYTES = Thresholds.of(2 << 20, 1 << 10);
+
     private final Query query;
     private final IndexPlan plan;
     private final List<LiveSegment> segments;
@@ -100,9 +104,10 @@ final class IndexScan implements CandidateSource {
         var heads =
                 new PriorityQueue<>(plan.order().isExact() ? order.thenComparing(SegmentEntries::compareIds) : order);
         List<Span> spans = plan.spans(query, top.after());
+        int keptBytes = MAX_KEPT_BYTES / 2 / Math.max(1, segments.size());
         for (LiveSegment live : segments) {
             views.checkpoint();
-            requeue(new SegmentEntries(live, spans, plan.order().descending()), heads);
+            requeue(new SegmentEntries(live, spans, plan.order().descending(), keptBytes), heads);
         }
         for (SegmentEntries entry = heads.poll(); entry != null; entry = heads.poll()) {
             views.checkpoint();
@@ -199,7 +204,9 @@ final class IndexScan implements CandidateSource {
     private void forEach(List<LiveSegment> among, List<Span> spans, Consumer<SegmentEntries> visit) {
         for (LiveSegment live : among) {
             views.checkpoint();
-            for (var entries = new SegmentEntries(live, spans, false); entries.next(); views.checkpoint()) {
+            for (var entries = new SegmentEntries(live, spans, false, Integer.MAX_VALUE);
+                    entries.next();
+                    views.checkpoint()) {
                 visit.accept(entries);
             }
         }

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.IndexSegment;
@@ -25,6 +24,7 @@ final class SegmentEntries {
     private final LiveSegment live;
     private final Iterator<Span> spans;
     private final boolean descending;
+    private final int keptBytes;
     private final BlockTableReader entries;
     private final BlockTableReader rows;
 
@@ -38,8 +38,14 @@ final class SegmentEntries {
 
     private int top;
 
-    /** @param spans in the order of the walk */
-    SegmentEntries(LiveSegment live, List<Span> spans, boolean descending) {
+    private int regularFrom;
+
+    /**
+     * @param spans in the order of the walk
+     * @param keptBytes the largest block that it may hold between calls
+     */
+    SegmentEntries(LiveSegment live, List<Span> spans, boolean descending, int keptBytes) {
+        this.keptBytes = keptBytes;
         this.live = live;
         this.spans = spans.iterator();
         this.descending = descending;
@@ -51,6 +57,9 @@ final class SegmentEntries {
         while (next < end || startStretch()) {
             entries.moveTo(next++);
             if (live.isLive(rowNumber())) {
+                regularFrom = entries.valueSize() == 0 ? 0 : entries.value().oneByte();
+                entries.keepAtMost(keptBytes);
+                rows.keepAtMost(keptBytes);
                 return true;
             }
         }
@@ -68,6 +77,7 @@ final class SegmentEntries {
     /** Stands on the entry's row. Finding that costs more than all else about an entry. */
     BlockTableReader row() {
         rows.moveTo(rowNumber());
+        rows.keepAtMost(keptBytes);
         return rows;
     }
 
@@ -77,8 +87,7 @@ final class SegmentEntries {
 
     /** The column from which on all of the record's values are regular. */
     int regularFrom() {
-        ByteReader note = entries.value();
-        return note.remaining() == 0 ? 0 : note.oneByte();
+        return regularFrom;
     }
 
     int comparePlaces(SegmentEntries other) {

@@ -1,7 +1,6 @@
 package tideline.query.index;
 
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.SegmentBuilder;
@@ -22,11 +21,10 @@ enum UnindexedRow {
     }
 
     static @Nullable UnindexedRow on(BlockTableReader row) {
-        ByteReader value = row.value();
-        if (value.remaining() != 1) {
+        if (row.valueSize() != 1) {
             return null;
         }
-        return value.oneByte() == UNREAD.code ? UNREAD : TOO_LARGE;
+        return row.value().oneByte() == UNREAD.code ? UNREAD : TOO_LARGE;
     }
 
     void addRow(byte[] key, int from, int to, SegmentBuilder out) {

@@ -3,26 +3,38 @@ package tideline.query.segment;
 import static tideline.query.segment.BlockTable.BLOCK_ITEMS;
 
 import java.util.Arrays;
+import tideline.base.budget.Thresholds;
 import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.store.row.KeyWords;
 
 /**
  * Stands on one item of a {@link BlockTable} at a time, and is quickest when it moves forward. Each block is copied out
  * and checked as it is reached, so a rotten file gives a failure and never a wrong answer. For one thread.
+ *
+ * <p>A block of wide rows can be megabytes, and there is a reader for each level or segment. So such a block is kept
+ * without its long values. Each is replaced by its place and a checksum, and is fetched again when it is wanted.
  */
 public final class BlockTableReader {
     private static final byte[] NOTHING = {};
+
+    private static final int MAX_WHOLE_BLOCK_BYTES = Thresholds.of(16 << 10, 128);
+    private static final int LONG_VALUE_BYTES = Thresholds.of(64, 16);
+    private static final int REFERENCE_BYTES = 2 * Integer.BYTES;
 
     private final IndexSegment segment;
     private final BlockTable table;
     private final int commonPrefix;
     private byte[] block = NOTHING;
     private int blockNumber = -1;
+    private boolean lacksLongValues;
+    private boolean isDropped;
     private int item = -1;
     private byte[] key = NOTHING;
     private int keySize;
     private int valueFrom;
+    private int valueSize;
 
     /** Where reading goes on, which between calls is the end of the item's value. */
     private int at;
@@ -51,13 +63,35 @@ public final class BlockTableReader {
         return keySize;
     }
 
-    public ByteReader value() {
-        return new ByteReader(block, valueFrom, at - valueFrom);
+    public int valueSize() {
+        return valueSize;
     }
 
-    /** The array that {@link #value} reads from. */
-    public byte[] valueBytes() {
-        return block;
+    /** Valid until it moves. */
+    public ByteReader value() {
+        reloadIfDropped();
+        var kept = new ByteReader(block, valueFrom, at - valueFrom);
+        if (kept.remaining() == valueSize) {
+            return kept;
+        }
+        byte[] value = new byte[valueSize];
+        segment.copy(kept.fixedInt(), value, valueSize);
+        if (kept.fixedInt() != Checksums.of(value, 0, valueSize)) {
+            throw new IndexFailure(segment);
+        }
+        return new ByteReader(value);
+    }
+
+    /** For one of very many readers. It stays where it is, and copies its block out again when it needs it. */
+    public void keepAtMost(int blockBytes) {
+        if (block.length > blockBytes) {
+            block = NOTHING;
+            isDropped = true;
+        }
+    }
+
+    int heldBytes() {
+        return block.length;
     }
 
     public void moveTo(int target) {
@@ -128,13 +162,14 @@ public final class BlockTableReader {
         if (matched < 0) {
             return true;
         }
+        reloadIfDropped();
         int lastInBlock = Math.min(table.size(), (blockNumber + 1) * BLOCK_ITEMS) - 1;
         while (item < lastInBlock) {
             int shared = number();
             int rest = number();
-            int valueSize = number();
+            valueSize = number();
             int restFrom = at;
-            at += rest + valueSize;
+            at += rest + keptSize(valueSize);
             item++;
             if (shared > matched) {
                 continue;
@@ -175,23 +210,57 @@ public final class BlockTableReader {
     private void load(int number) {
         int start = table.blockStarts()[number];
         int size = table.blockStarts()[number + 1] - start;
-        block = block.length >= size ? block : new byte[size + size / 4];
+        lacksLongValues = size > MAX_WHOLE_BLOCK_BYTES;
+        block = block.length >= size ? block : new byte[lacksLongValues ? size : size + size / 4];
+        isDropped = false;
         blockNumber = -1;
         segment.copy(start, block, size);
         int end = size - Integer.BYTES;
         if (new ByteReader(block, end, Integer.BYTES).fixedInt() != Checksums.of(block, 0, end) + start + 1) {
             throw new IndexFailure(segment);
         }
+        block = lacksLongValues ? withoutLongValues(start, end) : block;
         blockNumber = number;
     }
 
+    private void reloadIfDropped() {
+        if (isDropped) {
+            load(blockNumber);
+        }
+    }
+
+    /** @param start the block's place in the segment */
+    private byte[] withoutLongValues(int start, int end) {
+        var out = new ByteWriter();
+        for (var in = new ByteReader(block, 0, end); in.remaining() > 0; ) {
+            int itemFrom = in.position();
+            in.varLong();
+            int rest = (int) in.varLong();
+            int size = (int) in.varLong();
+            int from = in.skip(rest + size) + rest;
+            if (keptSize(size) == size) {
+                out.raw(block, itemFrom, from + size - itemFrom);
+            } else {
+                out.raw(block, itemFrom, from - itemFrom)
+                        .fixedInt(start + from)
+                        .fixedInt(Checksums.of(block, from, from + size));
+            }
+        }
+        return out.toBytes();
+    }
+
+    private int keptSize(int size) {
+        return lacksLongValues && size >= LONG_VALUE_BYTES ? REFERENCE_BYTES : size;
+    }
+
     private void step() {
+        reloadIfDropped();
         int shared = number();
         int rest = number();
-        int valueSize = number();
+        valueSize = number();
         makeRoom(shared + rest);
         show(shared, at, rest);
-        at += rest + valueSize;
+        at += rest + keptSize(valueSize);
         item++;
     }
 

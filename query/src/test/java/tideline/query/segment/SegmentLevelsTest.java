@@ -93,6 +93,31 @@ class SegmentLevelsTest {
     }
 
     @Test
+    void aReaderHoldsLittleOfABlockOfWideRowsAndCanDoWithoutEvenThat() {
+        try (var edit = new LevelsEdit(folder)) {
+            SegmentBuilder out = edit.newBuilder(0, Long.MAX_VALUE);
+            for (int i = 100; i < 300; i++) {
+                var value =
+                        new ByteWriter().raw(new byte[i % 3 == 0 ? 0 : 30_000]).fixedInt(i);
+                out.addRow(("" + i).getBytes(UTF_8), 0, 3, value);
+            }
+            out.finish();
+            commit(edit);
+        }
+
+        var rows = new RowFinder(current.levels());
+        for (int i = 100; i < 300; i += 1 + random.nextInt(4)) {
+            BlockTableReader row = rows.find(("" + i).getBytes(UTF_8), 0, 3);
+            assertTrue(row.heldBytes() < 30_000, row.heldBytes() + " bytes are held");
+            row.keepAtMost(random.nextBoolean() ? 0 : Integer.MAX_VALUE);
+            ByteReader value = row.value();
+            value.skip(i % 3 == 0 ? 0 : 30_000);
+            assertEquals(i, value.fixedInt(), "seed " + seed);
+            row.keepAtMost(random.nextBoolean() ? 0 : Integer.MAX_VALUE);
+        }
+    }
+
+    @Test
     void aFlippedBitAnywhereInASavedSegmentIsAFailureAndNeverAWrongRow() throws Exception {
         change(150);
         folder.makeDurable(current.levels());
