@@ -38,6 +38,9 @@ public record Query(
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 10_000;
 
+    /** At worst this takes about a second for a megabyte. */
+    private static final int QUICK_REGEX_SIZE = 64;
+
     /** The most that a sort value can be. */
     private static final int MAX_FIELD_BYTES = 1 << 20;
 
@@ -77,6 +80,11 @@ public record Query(
                 given.get("count") instanceof InputNode node && node.truth(),
                 anyConflict,
                 selectors.regexSize());
+    }
+
+    /** Whether its patterns could take seconds over one long string. */
+    public boolean mayBeSlow() {
+        return regexSize > QUICK_REGEX_SIZE;
     }
 
     /** The most that its search keeps on the heap between one record and the next. */

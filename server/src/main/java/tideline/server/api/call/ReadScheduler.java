@@ -46,6 +46,9 @@ public final class ReadScheduler {
     /** Long work on a request's text runs on no more threads than this. */
     private static final int MAX_ASIDE = 4;
 
+    /** They take turns, a record at a time. */
+    private static final int MAX_SLOW = 2;
+
     /** Half of the share is divided evenly among the streamed reads. One that keeps more queues for the other half. */
     private static final int LARGE_KEPT_BYTES = Math.clamp(HeapShare.PAUSED_QUERIES.bytes() / 2, 1, Integer.MAX_VALUE);
 
@@ -82,6 +85,9 @@ public final class ReadScheduler {
     /** Takes the place of a slice's permit for a record that will take seconds, so that other reads do not wait for it. */
     private final Semaphore wideWindow = new Semaphore(1, true);
 
+    private final Semaphore slowReads = new Semaphore(MAX_SLOW, true);
+    private final Semaphore slowSlices = new Semaphore(1, true);
+
     private final Semaphore aside = new Semaphore(MAX_ASIDE, true);
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("read-", 1).factory());
@@ -105,16 +111,24 @@ public final class ReadScheduler {
 
     /** @param keptBytes the most that the read keeps on the heap between one record and the next */
     public void run(Reading reading, long keptBytes, Request request, OutputStream client) throws IOException {
+        if (!tryBuffered(reading, request, client)) {
+            stream(reading, keptBytes, slices, request, client);
+        }
+    }
+
+    /**
+     * For a read that may spend minutes on one record, where it cannot pause. If it is not over at once, it queues with
+     * its like for a reader of their own, and meanwhile holds nothing that other reads need.
+     */
+    public void runSlow(Reading reading, long keptBytes, Request request, OutputStream client) throws IOException {
         if (tryBuffered(reading, request, client)) {
             return;
         }
         try {
-            if (keptBytes > LARGE_KEPT_BYTES / MAX_STREAMED) {
-                request.acquire(largeKept, (int) Math.min(keptBytes, LARGE_KEPT_BYTES));
-            }
-            stream(reading, request, client);
+            request.acquire(slowReads);
+            stream(reading, keptBytes, slowSlices, request, client);
         } finally {
-            request.release(largeKept);
+            request.release(slowReads);
         }
     }
 
@@ -141,17 +155,26 @@ public final class ReadScheduler {
 
     /** For a read that is usually long. */
     public void stream(Reading reading, Request request, OutputStream client) throws IOException {
+        stream(reading, 0, slices, request, client);
+    }
+
+    private void stream(Reading reading, long keptBytes, Semaphore turns, Request request, OutputStream client)
+            throws IOException {
         try (var out = SpooledOutput.streaming(spools, request, client)) {
+            if (keptBytes > LARGE_KEPT_BYTES / MAX_STREAMED) {
+                request.acquire(largeKept, (int) Math.min(keptBytes, LARGE_KEPT_BYTES));
+            }
             request.acquire(streams);
             try {
-                read(reading, new PacedViews(lastingViews, new Slicing(request, out)), out);
+                read(reading, new PacedViews(lastingViews, new Slicing(turns, request, out)), out);
             } finally {
-                request.release(slices);
+                request.release(turns);
                 request.release(wideWindow);
             }
             out.drain();
         } finally {
             request.release(streams);
+            request.release(largeKept);
         }
     }
 
@@ -261,6 +284,7 @@ public final class ReadScheduler {
 
     /** A streamed read pauses for a client that is behind and for other reads, and waits for its first permit likewise. */
     private final class Slicing implements PacedView.Pace {
+        private final Semaphore turns;
         private final Request request;
         private final SpooledOutput out;
         private long startNanos = System.nanoTime();
@@ -268,7 +292,8 @@ public final class ReadScheduler {
         private boolean hasBegun;
         private int wideStepsLeft;
 
-        Slicing(Request request, SpooledOutput out) {
+        Slicing(Semaphore turns, Request request, SpooledOutput out) {
+            this.turns = turns;
             this.request = request;
             this.out = out;
         }
@@ -284,14 +309,14 @@ public final class ReadScheduler {
 
         @Override
         public void pauseIfDue(Runnable beforePausing) throws IOException {
-            boolean isTurnOver = wideStepsLeft > 0 ? --wideStepsLeft == 0 : isSliceOver && slices.hasQueuedThreads();
+            boolean isTurnOver = wideStepsLeft > 0 ? --wideStepsLeft == 0 : isSliceOver && turns.hasQueuedThreads();
             if (!hasBegun || out.isClientBehind() || isTurnOver) {
                 beforePausing.run();
-                request.release(slices);
+                request.release(turns);
                 request.release(wideWindow);
                 wideStepsLeft = 0;
                 out.drain();
-                request.acquire(slices);
+                request.acquire(turns);
                 startNanos = System.nanoTime();
                 isSliceOver = false;
                 hasBegun = true;
@@ -301,7 +326,7 @@ public final class ReadScheduler {
         @Override
         public boolean awaitWideWindow() throws IOException {
             if (wideStepsLeft == 0) {
-                request.release(slices);
+                request.release(turns);
                 request.acquire(wideWindow);
                 wideStepsLeft = STEPS_PER_WIDE_TURN;
             }

@@ -3,6 +3,7 @@ package tideline.server.api.queries;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
@@ -27,6 +28,7 @@ final class PendingQuery {
     private final ReadScheduler scheduler;
     private final @Nullable Query ifShort;
     private final long heapBytes;
+    private final boolean mayBeSlow;
 
     PendingQuery(byte[] text, Request request, ReadScheduler scheduler) throws IOException {
         Limit.QUERY_BYTES.require(text.length);
@@ -34,7 +36,10 @@ final class PendingQuery {
         this.request = request;
         this.scheduler = scheduler;
         this.ifShort = isShort(text) ? Query.parse(text) : null;
-        this.heapBytes = inspect(Query::searchBytes) + (long) PARSED_BYTES_PER_BYTE * text.length;
+        record Cost(long searchBytes, boolean mayBeSlow) {}
+        Cost cost = inspect(query -> new Cost(query.searchBytes(), query.mayBeSlow()));
+        this.heapBytes = cost.searchBytes() + (long) PARSED_BYTES_PER_BYTE * text.length;
+        this.mayBeSlow = cost.mayBeSlow();
     }
 
     /** A short pattern can be slow to compile, and large afterwards. An escape could spell its operator's name. */
@@ -51,6 +56,14 @@ final class PendingQuery {
     /** For the request's own thread. What a long query needs is done elsewhere, so that it holds up no write. */
     <T> T inspect(Use<T> use) throws IOException {
         return ifShort == null ? scheduler.aside(() -> use.of(parse()), request) : use.of(ifShort);
+    }
+
+    void run(ReadScheduler.Reading reading, OutputStream client) throws IOException {
+        if (mayBeSlow) {
+            scheduler.runSlow(reading, heapBytes, request, client);
+        } else {
+            scheduler.run(reading, heapBytes, request, client);
+        }
     }
 
     /** The most that it takes while it runs, apart from the record in hand. */

@@ -118,11 +118,7 @@ public final class QueryCalls {
     private void run(PendingQuery query, IfBuilding ifBuilding, Request request, Receiver receiver, OutputStream client)
             throws IOException {
         query.inspect(engine::indexesFor).await(() -> !request.clientHasGone());
-        scheduler.run(
-                (views, out) -> search(query.parse(), ifBuilding, views, receiver, out),
-                query.heapBytes(),
-                request,
-                client);
+        query.run((views, out) -> search(query.parse(), ifBuilding, views, receiver, out), client);
     }
 
     private void search(Query query, IfBuilding ifBuilding, ViewSource views, Receiver receiver, OutputStream out)

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.Socket;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -130,6 +131,35 @@ class QueryCallsTest {
             assertTrue(results.next().contains("\"new\""));
             depot.call("DELETE", "/v1/records/live/new", "").expect(200);
             assertFalse(results.next().contains("\"new\""));
+        }
+    }
+
+    @Test
+    void slowPatternsHoldUpNoOtherLongRead() throws Exception {
+        put("reports", "long", "{'text':'" + "a".repeat(1_000_000) + "'}");
+        String slow = "{\"text\":{\"$regex\":\"(?:.*){990}b\"}}";
+        String query = "{\"collection\":\"reports\",\"selector\":" + slow + "}";
+        String request = "POST /v1/query HTTP/1.1\r\nContent-Length: " + query.length() + "\r\n\r\n" + query;
+        List<Socket> clients = new ArrayList<>();
+        try {
+            for (int i = 0; i < 6; i++) {
+                clients.add(new Socket(
+                        depot.httpAddress().host(), depot.httpAddress().port()));
+                clients.getLast().getOutputStream().write(request.getBytes(UTF_8));
+            }
+            for (int i = 0; i < 8; i++) {
+                Thread.sleep(500);
+                depot.get("/v1/digest").expect(200);
+            }
+
+            for (Socket client : clients) {
+                assertEquals(0, client.getInputStream().available(), "a digest waited for a slow query to end");
+            }
+        } finally {
+            for (Socket client : clients) {
+                client.setSoLinger(true, 0);
+                client.close();
+            }
         }
     }
 
