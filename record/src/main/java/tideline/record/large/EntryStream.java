@@ -62,11 +62,13 @@ public final class EntryStream {
         return requireNonNull(in).slice();
     }
 
-    public void skipValue() {
+    /** Returns whether there was one, as opposed to a removal. */
+    public boolean skipValue() {
         SourceReader reader = requireNonNull(in);
-        long size = Math.max(0, reader.varLong() - 1);
-        reader.seek(reader.position() + size);
+        long size = reader.varLong() - 1;
+        reader.seek(reader.position() + Math.max(0, size));
         cellNumber++;
+        return size >= 0;
     }
 
     /** Steps over the version's next value, and says where it lies. */

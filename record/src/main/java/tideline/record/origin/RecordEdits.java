@@ -9,11 +9,13 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
+import tideline.record.large.FieldBuckets;
 import tideline.record.large.LargeRecord;
 import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
@@ -22,6 +24,9 @@ import tideline.record.merge.RecordState;
 public final class RecordEdits {
     /** A {@link LiveValueIndex} takes twice as much for each field as the edit that names it, so it is given only so many. */
     private static final int MAX_FIELDS_AT_ONCE = 1 << 16;
+
+    /** Less than the edits themselves take, and enough for a few conflicts in every field. */
+    private static final long BUCKET_BYTES_PER_FIELD = 64;
 
     private record Pending(Edit edit, Tag tag, long stamp) {}
 
@@ -65,14 +70,29 @@ public final class RecordEdits {
 
     /** @param partFields the most that a part of more than one edit may name */
     public void takeInParts(StoredRecord held, Lineage lineage, String writer, int partFields) {
+        List<List<Pending>> parts = new ArrayList<>();
+        for (int from = 0; from < pending.size(); from += parts.getLast().size()) {
+            parts.add(partFrom(from, partFields));
+        }
+        // Every write waits for this, so the record is read once, and not once for each part.
+        var buckets = new FieldBuckets(
+                parts.stream()
+                        .map(part -> part.stream().flatMap(each -> each.edit().fields().stream()))
+                        .toList(),
+                BUCKET_BYTES_PER_FIELD * Math.max(fields, MAX_FIELDS_AT_ONCE));
+        buckets.deal(LargeRecord.of(held), 0);
         List<EntrySource> sources = new ArrayList<>(held.sources());
-        while (writes.size() < pending.size()) {
+        for (int i = 0; i < parts.size(); i++) {
+            List<Pending> part = parts.get(i);
+            // A put or a delete also removes the fields that it does not name.
+            boolean needsAll = part.stream().anyMatch(each -> each.edit().op() != Op.PATCH);
+            LargeRecord record = buckets.get(i).filter(_ -> !needsAll).orElseGet(() -> new LargeRecord(sources));
             int from = writes.size();
-            List<Pending> part = partFrom(from, partFields);
-            take(part, liveValuesIn(new LargeRecord(sources), part, lineage, writer));
+            take(part, liveValuesIn(record, part, lineage, writer));
             var entries = new ByteWriter();
             writes.subList(from, writes.size()).forEach(write -> Entries.append(write, entries));
             sources.add(EntrySource.of(entries.toBytes(), 0, entries.size()));
+            buckets.deal(new LargeRecord(List.of(sources.getLast())), i + 1);
         }
     }
 
