@@ -1,6 +1,6 @@
 # C28. One batch holds up every write for 32 to 47 s
 
-Status: open
+Status: partly mended
 
 Scripts: `writes-to-a-huge-record-hold-up-all-others`
 
@@ -14,11 +14,14 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`FieldBuckets` deals the record's entries to the batch's parts in one pass, so the record is no longer read for each part. The wait fell from 32 to 47 s to 12 s, on a busy machine, where the same batch with `latest` makes others wait 2.2 s.
+
+**What is left.** The script still fails. A profile shows the rest to be work for each of the batch's 1.1 million fields, on the commit lane. A part with a put or a delete still reads the whole record.
+The root is that writes are prepared on that lane. To prepare elsewhere, the commit must know that the record has not changed since. `StoreView.isWrittenOnlyBy` tells that only until the next flush, so the store would have to watch the record.
 
 ## Test
 
-None yet but its scripts.
+`RecordEditsTest.aRecordIsReadNoMoreOftenForManyPartsThanForTwo`, and `MergeModelTest`, which holds the parts against a model.
 
 ## Attack
 
@@ -26,4 +29,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Up to 80 bytes for each field of a wide batch, while it is prepared.

@@ -1,6 +1,6 @@
 # C29. Six slow patterns starve every long read
 
-Status: open
+Status: mended
 
 Scripts: `slow-patterns-starve-long-reads`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A query whose patterns have a size of over 64, and that is not over within a second, runs on a reader of its own. Two are admitted at a time, and take turns by the record. The rest wait without holding anything that other reads need.
 
 ## Test
 
-None yet but its scripts.
+`QueryCallsTest.slowPatternsHoldUpNoOtherLongRead`. The script passes: 1.6 s alone, and 1.2 s beside the queries.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One more reader's core and memory. Long queries with large patterns wait for each other. A smaller pattern still keeps its turn for a record, about a second for each megabyte at worst.

@@ -1,6 +1,6 @@
 # C8. An index on long arrays runs the replica out of memory
 
-Status: open
+Status: mended
 
 Scripts: `index-on-long-arrays-runs-out-of-memory`
 
@@ -14,11 +14,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`BlockTableReader` keeps a block of over 16 KB without its long values. Each is replaced by its place and a checksum, taken from the copy that was checked, and is fetched when it is wanted.
+An ordered query stands in every segment at once, so its readers share 2 MB, and one whose block is larger than its part drops it between steps. A merge takes 64 levels at most, and wide rows count by their size when levels are sorted and extended.
 
 ## Test
 
-None yet but its scripts.
+`SegmentLevelsTest.aReaderHoldsLittleOfABlockOfWideRows…`. The script passes, also with `default-heap`, as do `StoreRunIT` and the audit's scenarios of indexes and queries.
 
 ## Attack
 
@@ -26,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+The files are unchanged. A query over hundreds of segments copies blocks out again, which was not measured. A block is still copied whole for a moment while it is checked, which is 16 MB at most.

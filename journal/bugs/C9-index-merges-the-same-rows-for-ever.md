@@ -1,6 +1,6 @@
 # C9. An index merges the same rows for ever
 
-Status: open
+Status: mended
 
 Scripts: `index-merges-the-same-rows-for-ever`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A merge of small levels was chosen anew at each step, so it could take what it had just written. Now every merge runs to its end, and all its steps add to one level. So each leaves fewer levels or fewer dead rows, whatever a segment holds.
 
 ## Test
 
-None yet but its scripts.
+`SegmentLevelsTest.mergingComesToRestThoughSegmentsFillUpWithFewRows`. The script passes: at rest after 20 s.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

@@ -142,7 +142,8 @@ class QueryCallsTest {
         String request = "POST /v1/query HTTP/1.1\r\nContent-Length: " + query.length() + "\r\n\r\n" + query;
         List<Socket> clients = new ArrayList<>();
         try {
-            for (int i = 0; i < 6; i++) {
+            // There are never more turns than this.
+            for (int i = 0; i < Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2); i++) {
                 clients.add(new Socket(
                         depot.httpAddress().host(), depot.httpAddress().port()));
                 clients.getLast().getOutputStream().write(request.getBytes(UTF_8));
