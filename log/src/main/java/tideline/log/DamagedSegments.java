@@ -56,6 +56,14 @@ final class DamagedSegments {
                 && damage.segment().end() == segment.end();
     }
 
+    /** The position after the last of them, or 0. */
+    long end() {
+        return current().stream()
+                .mapToLong(damage -> damage.segment().end())
+                .max()
+                .orElse(0);
+    }
+
     /** Those that the disk may yet give. */
     List<Long> refused() {
         return current().stream()

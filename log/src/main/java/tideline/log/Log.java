@@ -205,6 +205,19 @@ public final class Log implements AutoCloseable {
         return next < index.sealed().size() ? check(index.sealed().get((int) next)) : null;
     }
 
+    /** Reads every segment, the open one too, and repairs what it can. True if all are whole. On the repacking thread. */
+    public boolean checkAll() {
+        SegmentIndex index = catalog.index();
+        index.sealed().forEach(this::check);
+        judge(index.open(), sealedFiles.repair(index.open()));
+        return damaged.missing().isEmpty();
+    }
+
+    /** The position from which nothing is known to be damaged. */
+    public long soundFrom() {
+        return Math.max(extent().start(), damaged.end());
+    }
+
     public boolean hasRefusedReads() {
         return !damaged.refused().isEmpty();
     }

@@ -128,13 +128,22 @@ final class SealedFiles {
         Segment repacked = segment.repacked(headBytes, out.size());
         String draft = repacked.name().file() + Disk.DRAFT;
         try {
-            try (Disk.File file = disk.open(draft)) {
-                file.write(0, out.toBytes());
-                file.sync();
+            if (write(draft, out.toBytes())) {
+                swapIn(draft, repacked);
             }
-            swapIn(draft, repacked);
         } finally {
             disk.delete(draft);
+        }
+    }
+
+    /** A draft that fails is in nobody's way. A failure to swap it in is another matter. */
+    private boolean write(String draft, byte[] bytes) {
+        try (Disk.File file = disk.open(draft)) {
+            file.write(0, bytes);
+            file.sync();
+            return true;
+        } catch (UncheckedIOException _) {
+            return false;
         }
     }
 

@@ -61,6 +61,9 @@ final class DamageAtStart {
     }
 
     void mendStore(StoreDamagedException damage) throws IOException {
+        if (damage.mayPass() && triesAgain()) {
+            return;
+        }
         LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
         folder.quarantine().takeStore(folder.store(), isStoreLogged());
     }

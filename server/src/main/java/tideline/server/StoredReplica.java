@@ -5,14 +5,17 @@ import java.time.Duration;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.ReadRefusedException;
+import tideline.clock.CausalContext;
 import tideline.clock.Lineage;
 import tideline.log.LineageCopy;
 import tideline.log.Log;
 import tideline.log.LogDamagedException;
+import tideline.log.LogExtent;
 import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
+import tideline.store.StoreInspection;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.sync.Replica;
@@ -60,7 +63,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
 
     private static StoredReplica openAsItIs(Config config, DataFolder folder, Host host) throws IOException {
         if (Quarantine.isCondemned(folder.store())) {
-            throw new StoreDamagedException("a read found the store damaged");
+            throw new StoreDamagedException("the store has been found damaged");
         }
         var lineage = new Lineage(new LineagePages());
         var disk = new FileDisk(folder.log());
@@ -74,6 +77,11 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
                 quarantine.makeRoom();
             }
             var lineageCopy = opened.add(new LineageCopy(new FileDisk(folder.store()), lineage));
+            LogExtent extent = log.extent();
+            // A new log says nothing of what the store should hold.
+            StoreInspection.requireNoTableLost(
+                    folder.store(),
+                    stored -> !extent.newest().isEmpty() && new CausalContext(lineage, stored).covers(extent.oldest()));
             RocksStore store = opened.add(RocksStore.open(folder.store(), lineage));
             if (!lineage.knows(store.applied())) {
                 quarantine.awaitWrites(store.applied());

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
@@ -21,6 +23,7 @@ import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
 import tideline.store.api.Store;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
 import tideline.store.memtable.AppliedMaps;
 import tideline.store.memtable.HotRecordCache;
@@ -68,6 +71,8 @@ public final class RocksStore implements Store {
     private final TombstoneSweeper sweeper;
     private final DeletionCompactor deletionCompactor;
     private final Path preparedFolder;
+    private final Queue<SnapshotScanner> scanners = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable SnapshotStager installer;
     private volatile @Nullable PreparationTask preparation;
 
     public RocksStore(Path folder, Lineage lineage, MemtableBudget budget) {
@@ -150,7 +155,7 @@ public final class RocksStore implements Store {
     public void replay(List<Block> blocks) {
         try {
             memtables.flushWhileAbove(budget.backlogBytes());
-        } catch (DiskFullException _) {
+        } catch (DiskFullException | StoreDamagedException _) {
             // Room for all that local writes may pile up, and for the remote ones that were waiting behind them.
             // No client or peer is being served yet, so what is usually kept back for them can be used too.
             memtables.flushWhileAbove(Math.max(3 * budget.backlogBytes(), HeapShare.heapBytes() * 3 / 5));
@@ -174,19 +179,22 @@ public final class RocksStore implements Store {
 
     @Override
     public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
-        return new SnapshotScanner(
+        var scanner = new SnapshotScanner(
                 openLastingView(),
                 lineage,
                 base,
                 fromKey,
                 new SnapshotScanner.Limits(budget.snapshotThreads(), budget.pageBytes()),
                 host);
+        scanners.removeIf(SnapshotScanner::isClosed);
+        scanners.add(scanner);
+        return scanner;
     }
 
     @Override
     public SnapshotInstaller stageSnapshot(ClockMap held) {
         WorkerPool threads = host.workers("install", budget.installThreads());
-        return new SnapshotStager(
+        var stager = new SnapshotStager(
                 lineage, held, memtables.stage(), threads, budget.mergeBytes(), new SnapshotStager.Target() {
                     @Override
                     public RowSource view() {
@@ -206,6 +214,8 @@ public final class RocksStore implements Store {
                         return memtables.listener();
                     }
                 });
+        installer = stager;
+        return stager;
     }
 
     @Override
@@ -296,9 +306,16 @@ public final class RocksStore implements Store {
         memtables.finishCompaction();
     }
 
-    /** Does not flush, since the log has everything. */
+    /**
+     * Does not flush, since the log has everything. It also closes the snapshots that a stop has caught on their way in or
+     * out, which would keep the folder locked. No thread may be using those.
+     */
     @Override
     public void close() {
+        scanners.forEach(SnapshotScanner::close);
+        if (installer instanceof SnapshotStager staging) {
+            staging.close();
+        }
         if (preparation instanceof PreparationTask started) {
             started.close();
         }
@@ -325,7 +342,7 @@ public final class RocksStore implements Store {
         }
         try {
             return new StoreView(memtables.flushAndRetainDisk(), new HotRecordCache(0));
-        } catch (DiskFullException _) {
+        } catch (DiskFullException | StoreDamagedException _) {
             // No flush can succeed, so the runs stay on the heap with or without this view.
             return openView();
         }

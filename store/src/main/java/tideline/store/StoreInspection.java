@@ -2,10 +2,13 @@ package tideline.store;
 
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.store.api.RecordCursor;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
+import tideline.store.memtable.AppliedMaps;
 import tideline.store.memtable.HotRecordCache;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.memtable.StoreView;
@@ -14,9 +17,27 @@ import tideline.store.work.StoreHost;
 import tideline.store.work.SystemHost;
 import tideline.store.work.WorkerPool;
 
-/** What reading the whole of a store showed. Nothing on disk is changed, and no replica may be running on it. */
+/** What reading the whole of a store showed. No replica may be running on it. */
 public record StoreInspection(ClockMap map, long records) {
-    /** @throws StoreDamagedException at the first damage */
+    /**
+     * Readies a store for opening, which deletes the tables that it does not list.
+     *
+     * @param isEnough whether a log has every write beyond these. If not, such a table may be the last copy of some.
+     * @throws StoreDamagedException with every table still there
+     */
+    public static void requireNoTableLost(Path folder, Predicate<ClockMap> isEnough) {
+        if (RocksDatabase.labelBesideUnlistedTables(folder) instanceof byte[] label
+                && !isEnough.test(AppliedMaps.fromLabel(label).map())) {
+            throw new StoreDamagedException(
+                    "the store is damaged: its MANIFEST has lost tables that the log cannot replace");
+        }
+    }
+
+    /**
+     * Changes nothing on disk.
+     *
+     * @throws StoreDamagedException at the first damage
+     */
     public static StoreInspection of(Path folder, Lineage lineage, LongConsumer progress) {
         StoreHost host = new SystemHost();
         try (WorkerPool workers = host.workers("inspect", 1);

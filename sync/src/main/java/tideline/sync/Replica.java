@@ -8,6 +8,7 @@ import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.log.LogExtent;
 import tideline.record.Edit;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.catchup.CatchUpMethodPolicy;
 import tideline.sync.catchup.CatchUpMethodRule;
 import tideline.sync.catchup.CatchUpPermit;
@@ -196,6 +197,11 @@ public final class Replica {
     /** Whether snapshots on their way in or out are on the disk. They are dropped once a write has found it full. */
     public boolean holdsTransfers() {
         return !installation.hasNothingStaged() || !snapshots.isEmpty();
+    }
+
+    /** For damage that a client's call has met. From any thread. */
+    public void noteDamage(StoreDamagedException damage) {
+        env.storeHealth().note(damage);
     }
 
     public boolean isDiskFull() {

@@ -20,6 +20,7 @@ import tideline.base.budget.DiskBudget;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.store.RocksStore;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
 import tideline.store.row.StoreListener;
 import tideline.store.work.BackgroundTask;
@@ -53,6 +54,9 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
     private final Queue<IndexMaintainer> dropped = new ConcurrentLinkedQueue<>();
     private volatile List<IndexDefinition> definitions = List.of();
 
+    /** Why the definitions may be out of date. */
+    private volatile @Nullable StoreDamagedException unreadable;
+
     /** By the name of its folder. */
     private volatile Map<String, IndexMaintainer> maintainers = Map.of();
 
@@ -82,6 +86,13 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
 
     List<IndexDefinition> definitions() {
         return definitions;
+    }
+
+    /** @throws StoreDamagedException if they cannot be read, so that {@link #definitions} may lack some */
+    void requireReadable() {
+        if (unreadable instanceof StoreDamagedException damage) {
+            throw damage;
+        }
     }
 
     /** Null if it is no longer defined, or needs no files. */
@@ -123,6 +134,11 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
             List<IndexDefinition> defined;
             try (View view = store.view()) {
                 defined = IndexDefinition.readAll(view);
+                unreadable = null;
+            } catch (StoreDamagedException damage) {
+                // Queries can do without, and a replica must start.
+                defined = definitions;
+                unreadable = damage;
             }
             Map<String, Indexer> wanted = new LinkedHashMap<>();
             defined.stream()

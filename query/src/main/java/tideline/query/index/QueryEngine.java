@@ -61,6 +61,7 @@ public final class QueryEngine implements AutoCloseable {
     /** The indexes that the store defines at this moment. */
     public List<IndexStatus> refreshIndexes() {
         indexes.refresh();
+        indexes.requireReadable();
         indexes.wake();
         return indexes.definitions().stream()
                 .map(definition -> IndexStatus.of(definition, indexes.maintainerOf(definition)))

@@ -175,11 +175,13 @@ public final class HttpApi implements Handler {
     }
 
     private Problem diskProblem(RuntimeException failure) {
-        if (failure instanceof DiskFullException) {
-            return new Problem(507, "The disk is full. Free some space, and try again.");
+        if (failure instanceof StoreDamagedException damage) {
+            replica.noteDamage(damage);
+            return Problem.unavailable(
+                    "This needs a part of the store that is damaged. The store will be rebuilt once a"
+                            + " peer can refill it. Try again, or try another replica.");
         }
-        replica.fail(failure);
-        return Problem.unavailable("The store is damaged, and is being rebuilt. Try again, or try another replica.");
+        return new Problem(507, "The disk is full. Free some space, and try again.");
     }
 
     /** An operator must be able to see what is wrong with a replica that is refusing reads. */

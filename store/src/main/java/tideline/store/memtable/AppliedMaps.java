@@ -26,8 +26,8 @@ public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress recla
         return label != null && label[0] >= FORMAT_WITH_BLOBS;
     }
 
-    static AppliedMaps fromLabel(byte @Nullable [] label) {
-        if (label == null) {
+    public static AppliedMaps fromLabel(byte @Nullable [] label) {
+        if (label == null || label.length == 0) {
             return new AppliedMaps(ClockMap.EMPTY, 0, ReclaimProgress.NONE);
         }
         ByteReader in = new ByteReader(label);

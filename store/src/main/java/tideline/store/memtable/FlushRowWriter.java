@@ -4,6 +4,7 @@ import java.util.random.RandomGenerator;
 import tideline.base.budget.Thresholds;
 import tideline.record.entry.EntrySource;
 import tideline.record.merge.Entries;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RowBuffers;
 import tideline.store.rocks.RowWriter;
@@ -68,7 +69,7 @@ final class FlushRowWriter {
         StoredRow older;
         try {
             older = disk.row(key);
-        } catch (RowBuffers.TooLargeException _) {
+        } catch (RowBuffers.TooLargeException | StoreDamagedException _) {
             out.merge(row);
             return;
         }

@@ -2,52 +2,116 @@ package tideline.store.rocks;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.IOException;
-import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.Checksums;
+import tideline.base.disk.Disk;
+import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
+import tideline.base.disk.ReadRefusedException;
 import tideline.store.api.StoreDamagedException;
 
 /**
- * Looks over RocksDB's list of files before RocksDB does. Version 11.8 trusts a record's type before its checksum, and
- * spins for ever in {@code open} if a flipped bit has made that one of the types for recycled files.
+ * Looks over RocksDB's list of files before RocksDB does, which is too trusting in two ways and too strict in one.
+ * Version 11.8 believes a record's type before its checksum, and spins for ever in {@code open} if a flipped bit has made
+ * that one of the types for recycled files. It takes a flipped length for a torn tail, and deletes every table that the
+ * later records name. And it takes a torn tail for damage, if the file's size was already saved.
+ *
+ * <p>A record is {@code checksum:4 length:2 type:1}, little-endian, and then its bytes. None crosses a block.
  */
-final class ManifestCheck {
+public final class ManifestCheck {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 7;
+    private static final int TYPE_AT = 6;
+    private static final int WHOLE = 1;
+    private static final int FIRST_PART = 2;
     private static final int LAST_ORDINARY_TYPE = 4;
 
     private ManifestCheck() {}
 
-    public static void check(Path folder) {
-        try {
-            checkCurrent(folder);
-        } catch (IOException e) {
-            throw RocksFailures.of(e);
+    /** @throws StoreDamagedException unless every record is sound, but for a last that may be torn */
+    static void check(Path folder) {
+        if (manifestIn(folder) instanceof Path manifest) {
+            soundBytes(read(manifest), manifest);
         }
     }
 
-    private static void checkCurrent(Path folder) throws IOException {
+    /**
+     * As {@link #check}, and cuts off such a last record. It may have been whole and have rotted since, so the caller must
+     * make sure that the tables which it named are not needed before RocksDB may delete them.
+     */
+    public static void cutTornTail(Path folder) {
+        if (manifestIn(folder) instanceof Path manifest) {
+            byte[] bytes = read(manifest);
+            int end = soundBytes(bytes, manifest);
+            if (end < bytes.length) {
+                try (Disk.File file =
+                        new FileDisk(folder).open(manifest.getFileName().toString())) {
+                    file.truncate(end);
+                    file.sync();
+                }
+            }
+        }
+    }
+
+    private static @Nullable Path manifestIn(Path folder) {
         Path current = folder.resolve("CURRENT");
-        String name =
-                Files.exists(current) ? Files.readString(current, ISO_8859_1).strip() : "";
-        if (!name.matches("MANIFEST-[0-9]+") || !Files.exists(folder.resolve(name))) {
-            return;
-        }
-        try (InputStream in = Files.newInputStream(folder.resolve(name))) {
-            for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
-                checkTypes(block, name);
+        if (!Files.exists(current)) {
+            // RocksDB would begin a new store here, and delete them.
+            if (FileTrees.children(folder).stream()
+                    .anyMatch(file -> file.toString().endsWith(".sst"))) {
+                throw new StoreDamagedException("the store is damaged: it has tables, and no CURRENT");
             }
+            return null;
+        }
+        String name = new String(read(current), ISO_8859_1).strip();
+        return name.matches("MANIFEST-[0-9]+") && Files.exists(folder.resolve(name)) ? folder.resolve(name) : null;
+    }
+
+    private static byte[] read(Path file) {
+        try {
+            return Objects.requireNonNull(new FileDisk(Objects.requireNonNull(file.getParent()))
+                    .readAll(file.getFileName().toString()));
+        } catch (ReadRefusedException refusal) {
+            throw StoreDamagedException.ofRefusal(refusal);
         }
     }
 
-    /** A record is {@code checksum:4 length:2 type:1}, little-endian, and then its bytes. */
-    private static void checkTypes(byte[] block, String name) {
-        for (int at = 0; at + HEADER_BYTES <= block.length; ) {
-            if ((block[at + 6] & 0xff) > LAST_ORDINARY_TYPE) {
-                throw new StoreDamagedException("the store is damaged: " + name + " has a record of an illegal type");
-            }
-            at += HEADER_BYTES + ((block[at + 4] & 0xff) | (block[at + 5] & 0xff) << 8);
+    private static int soundBytes(byte[] bytes, Path manifest) {
+        int end = 0;
+        for (int size = recordAt(bytes, end); size > 0; size = recordAt(bytes, end)) {
+            end += size;
+            int leftInBlock = BLOCK_BYTES - end % BLOCK_BYTES;
+            end = leftInBlock < HEADER_BYTES ? Math.min(bytes.length, end + leftInBlock) : end;
         }
+        boolean isTail =
+                end > 0 && (end + TYPE_AT >= bytes.length || (bytes[end + TYPE_AT] & 0xff) <= LAST_ORDINARY_TYPE);
+        for (int at = end + 1; isTail && at + HEADER_BYTES <= bytes.length; at++) {
+            boolean opensRecord = bytes[at + TYPE_AT] == WHOLE || bytes[at + TYPE_AT] == FIRST_PART;
+            isTail = !opensRecord || recordAt(bytes, at) == 0;
+        }
+        if (!isTail) {
+            throw new StoreDamagedException(
+                    "the store is damaged: %s is unreadable at byte %d".formatted(manifest.getFileName(), end));
+        }
+        return end;
+    }
+
+    /** The size of the sound record that starts here, or 0. */
+    private static int recordAt(byte[] bytes, int at) {
+        if (at + HEADER_BYTES > bytes.length) {
+            return 0;
+        }
+        ByteBuffer header = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        int size = HEADER_BYTES + Short.toUnsignedInt(header.getShort(at + Integer.BYTES));
+        if (at + size > bytes.length || at % BLOCK_BYTES + size > BLOCK_BYTES) {
+            return 0;
+        }
+        int masked = Integer.rotateRight(Checksums.of(bytes, at + TYPE_AT, at + size), 15) + 0xa282ead8;
+        return header.getInt(at) == masked ? size : 0;
     }
 }

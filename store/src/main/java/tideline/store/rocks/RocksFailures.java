@@ -2,6 +2,7 @@ package tideline.store.rocks;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
@@ -10,6 +11,9 @@ import tideline.store.api.StoreDamagedException;
 
 /** Sorts RocksDB's failures by what the caller can do about them. */
 final class RocksFailures {
+    /** RocksDB's own words, which no locale changes. */
+    private static final Pattern READ_FAILED = Pattern.compile("While (pread|reading)");
+
     private RocksFailures() {}
 
     static RuntimeException of(RocksDBException failure) {
@@ -18,6 +22,9 @@ final class RocksFailures {
         if ((status != null && status.getCode() == Status.Code.Corruption)
                 || String.valueOf(failure.getMessage()).contains("No such file")) {
             return new StoreDamagedException("the store is damaged: " + failure.getMessage(), failure);
+        }
+        if (READ_FAILED.matcher(String.valueOf(failure.getMessage())).find()) {
+            return StoreDamagedException.ofRefusal(failure);
         }
         // Java has no name for "compaction too large", nor for a dropped column family, which cannot happen here.
         return status != null

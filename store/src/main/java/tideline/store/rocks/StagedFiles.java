@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import tideline.base.bytes.MalformedException;
 import tideline.store.row.RowCursor;
 
 /** Sorted files that no reader sees until they are ingested. Several threads may write at once. */
@@ -58,10 +60,11 @@ public final class StagedFiles implements AutoCloseable {
      */
     public boolean writeCached(String name, Supplier<RowCursor> source) {
         Path cached = cacheFolder.resolve(name + ".sst");
-        if (isSound(cached)) {
+        if (Files.exists(cached) && isSound(cached)) {
             files.add(cached);
             return true;
         }
+        discard(cached);
         try (RowWriter out = new RowWriter(options, newFile, newBlobId)) {
             mergeAll(source.get(), out);
             // Rows and their blobs are two files, of which a crash could leave one, so they are never cached.
@@ -76,6 +79,12 @@ public final class StagedFiles implements AutoCloseable {
             }
             return false;
         }
+    }
+
+    /** One job for each file, which reads it all. Its {@link MalformedException} blames the transfer, and not the store. */
+    public List<Runnable> checks() {
+        return files().<Runnable>map(file -> () -> MalformedException.unless(isSound(file), "a staged file is damaged"))
+                .toList();
     }
 
     /** It lasts until it is {@linkplain #release released}, or this staging is closed. */
@@ -140,16 +149,12 @@ public final class StagedFiles implements AutoCloseable {
     }
 
     /** A file that has lain here for hours may have rotted, and once ingested it would damage the whole store. */
-    private boolean isSound(Path cached) {
-        if (!Files.exists(cached)) {
-            return false;
-        }
+    private boolean isSound(Path staged) {
         try (SstFileReader file = new SstFileReader(options)) {
-            file.open(cached.toString());
+            file.open(staged.toString());
             file.verifyChecksum();
             return true;
         } catch (RocksDBException _) {
-            discard(cached);
             return false;
         }
     }

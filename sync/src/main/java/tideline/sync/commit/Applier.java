@@ -105,9 +105,9 @@ public final class Applier {
 
     private void apply(List<Block> blocks) {
         Runnable work = () -> env.store().apply(blocks);
-        env.loop().offload(Lane.APPLY, () -> DiskRoom.suffices(work), applied -> {
-            foundDiskFull = !applied;
-            if (applied) {
+        env.offloadRetryable(Lane.APPLY, "flushing the store", () -> DiskRoom.suffices(work), applied -> {
+            foundDiskFull = !applied.orElse(true);
+            if (applied.orElse(false)) {
                 applying.clear();
                 env.changed();
             } else {

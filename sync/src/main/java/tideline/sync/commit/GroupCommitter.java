@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -267,6 +268,9 @@ public final class GroupCommitter {
 
     /** Nothing was logged, so everything but the request at fault can simply be tried again. */
     private void isolate(List<Request> group, List<RemoteBatch> slice, RuntimeException cause) {
+        if (cause instanceof StoreDamagedException damage) {
+            env.storeHealth().note(damage);
+        }
         if (group.size() == 1) {
             putBack(List.of(), slice);
             group.getFirst().done().accept(new WriteOutcome.Failed(cause));

@@ -1,6 +1,5 @@
 package tideline.sync.commit;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,6 +21,7 @@ import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.commit.RemoteBatch.Sender;
+import tideline.store.api.StoreFailedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.MapGrowth;
 import tideline.sync.model.RunningClock;
@@ -93,7 +93,7 @@ final class LogWriter {
         try {
             fitted = FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, wallMillis));
             blocks = new ArrayList<>(Blocks.encode(fitted.writes(), env.lineage()));
-        } catch (DiskFullException | StoreDamagedException | UncheckedIOException notTheRequests) {
+        } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
         } catch (RuntimeException e) {
             throw new RequestFault(e);

@@ -1,13 +1,17 @@
 package tideline.sync.host;
 
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.store.api.Store;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
@@ -28,6 +32,7 @@ public record Environment(
         LinkCounters counters,
         RunningClock runningClock,
         MapGrowth mapGrowth,
+        StoreHealth storeHealth,
         Runnable onChange,
         long logOffsetMillis) {
     public Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange) {
@@ -38,6 +43,7 @@ public record Environment(
                 new LinkCounters(),
                 new RunningClock(host.random().nextLong()),
                 new MapGrowth(host.revocations(), storage.log().extent().newest()),
+                new StoreHealth(host.loop()),
                 onChange,
                 storage.log().resumeMillis(host.loop().wallMillis())
                         - host.loop().nowMillis());
@@ -112,17 +118,57 @@ public record Environment(
      * @param then is given nothing if it failed
      */
     public <T> void offloadOptional(Lane lane, String name, Supplier<T> work, Consumer<Optional<T>> then) {
+        offloadCatching(_ -> true, lane, name, work, then);
+    }
+
+    /**
+     * As {@link #offloadOptional}, for work that can be tried again if the disk is full, or a file fails or is damaged.
+     * Anything else is a bug, or leaves the log or the store in doubt, and does end the process.
+     */
+    public <T> void offloadRetryable(Lane lane, String name, Supplier<T> work, Consumer<Optional<T>> then) {
+        offloadCatching(Environment::isDisksFault, lane, name, work, then);
+    }
+
+    /** As {@link #offloadRetryable}. It tells {@code then} whether the work succeeded. */
+    public void runRetryable(Lane lane, String name, Runnable work, Consumer<Boolean> then) {
+        Supplier<Boolean> done = () -> {
+            work.run();
+            return true;
+        };
+        offloadRetryable(lane, name, done, result -> then.accept(result.isPresent()));
+    }
+
+    /** For a failure that has cost only the work that met it. On the loop. */
+    public void noteFailure(String name, RuntimeException failure) {
+        if (failure instanceof StoreDamagedException damage) {
+            storeHealth.note(damage);
+        } else if (!(failure instanceof DiskFullException)) {
+            report(new ReplicaEvent.OptionalWorkFailed(name, failure));
+        }
+    }
+
+    private <T> void offloadCatching(
+            Predicate<RuntimeException> isBorne, Lane lane, String name, Supplier<T> work, Consumer<Optional<T>> then) {
         Supplier<Runnable> attempt = () -> {
             try {
                 T result = work.get();
                 return () -> then.accept(Optional.of(result));
             } catch (RuntimeException failure) {
+                if (!isBorne.test(failure)) {
+                    throw failure;
+                }
                 return () -> {
-                    report(new ReplicaEvent.OptionalWorkFailed(name, failure));
+                    noteFailure(name, failure);
                     then.accept(Optional.empty());
                 };
             }
         };
         loop().offload(lane, attempt, Runnable::run);
+    }
+
+    private static boolean isDisksFault(RuntimeException failure) {
+        return failure instanceof DiskFullException
+                || failure instanceof UncheckedIOException
+                || failure instanceof StoreDamagedException;
     }
 }

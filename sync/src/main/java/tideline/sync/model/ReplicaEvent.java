@@ -70,7 +70,7 @@ public sealed interface ReplicaEvent {
     /** @param rewritten false if there was no room to */
     record LineageDamaged(boolean rewritten) implements ReplicaEvent {}
 
-    /** The scrub has found damage, and the store cannot be replaced until a peer that holds its writes is linked. */
+    /** The store has been found damaged. It is replaced only once the log or a linked peer holds all its writes. */
     record StoreDamaged(String problem) implements ReplicaEvent {}
 
     /** The two replicas hold the same writes to some record among these keys, and show it differently. */

@@ -1,7 +1,6 @@
 package tideline.sync.retention;
 
 import java.util.function.Consumer;
-import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.log.Log;
 import tideline.log.LogRead;
@@ -115,23 +114,20 @@ public final class LogMaintenance {
         working = true;
         boolean flush = flushWanted;
         flushWanted = false;
-        env.loop().offload(Lane.UPKEEP, () -> flushAndRepack(flush), more -> {
+        if (flush) {
+            env.runRetryable(Lane.UPKEEP, "flushing the store", env.store()::flush, _ -> repack());
+        } else {
+            repack();
+        }
+    }
+
+    private void repack() {
+        int blockWrites = env.isDepot() ? DEPOT_BLOCK_WRITES : TRAIN_BLOCK_WRITES;
+        env.loop().offload(Lane.UPKEEP, () -> env.log().repack(blockWrites), more -> {
             working = false;
             if (more) {
                 work();
             }
         });
-    }
-
-    /** Returns whether there may be more to repack. */
-    private boolean flushAndRepack(boolean flush) {
-        try {
-            if (flush) {
-                env.store().flush();
-            }
-            return env.log().repack(env.isDepot() ? DEPOT_BLOCK_WRITES : TRAIN_BLOCK_WRITES);
-        } catch (DiskFullException _) {
-            return false;
-        }
     }
 }

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -160,7 +159,7 @@ public final class Reclaimer {
     private void raiseTo(Checkpoint checkpoint) {
         raising = true;
         Runnable raise = () -> env.store().reclaim(checkpoint.map());
-        env.loop().offload(Lane.UPKEEP, () -> DiskRoom.suffices(raise), raised -> {
+        env.runRetryable(Lane.UPKEEP, "reclaiming", raise, raised -> {
             raising = false;
             if (raised) {
                 unsaved |= checkpoints.removeIf(each -> each.number() <= checkpoint.number());
@@ -175,7 +174,7 @@ public final class Reclaimer {
             unsaved = false;
             saving = true;
             Runnable save = () -> env.storage().disk().replace(FILE, bytes);
-            env.loop().offload(Lane.UPKEEP, () -> DiskRoom.suffices(save), saved -> {
+            env.runRetryable(Lane.UPKEEP, "noting what to reclaim", save, saved -> {
                 saving = false;
                 unsaved |= !saved;
             });

@@ -25,15 +25,21 @@ public final class Scrubber {
     public interface Peers {
         List<Peer> depots();
 
-        /** Whether a linked peer holds every write that has left the log. */
+        /** Whether a linked peer holds every write that has left the log, or cannot be read there. */
         boolean isCutoffHeldByPeer();
+    }
+
+    /** Of all of the log, just before the store is given up. */
+    private enum LogCheck {
+        DUE,
+        UNDER_WAY,
+        DONE
     }
 
     /** Progress is saved whenever the scrub could have taken this many steps: about every two minutes. */
     private static final int STEPS_BETWEEN_SAVES = 256;
 
     private final Environment env;
-    private final StoreReader store;
     private final Divergences divergences;
     private final LogScrub logScrub;
     private final StoreScrub storeScrub;
@@ -41,10 +47,11 @@ public final class Scrubber {
     private final ComparisonServer server;
     private final ScrubThrottle saving;
     private boolean damageReported;
+    private LogCheck logCheck = LogCheck.DUE;
 
     public Scrubber(Environment env, LogMaintenance logMaintenance) {
         this.env = env;
-        store = new StoreReader(env.store());
+        var store = new StoreReader(env);
         divergences = new Divergences(env);
         ScrubProgress saved = ScrubProgress.load(env.storage().disk());
         logScrub = new LogScrub(env, logMaintenance, new ScrubThrottle(env, 31 / 64.0));
@@ -61,7 +68,7 @@ public final class Scrubber {
             return;
         }
         logScrub.advance();
-        if (store.damage() == null) {
+        if (!env.storeHealth().isLasting()) {
             storeScrub.advance();
             client.advance(peers::depots);
         }
@@ -77,9 +84,10 @@ public final class Scrubber {
 
     /** @throws StoreDamagedException once that is the best way to mend the store */
     public void tick(ReplicaState state, Peers peers) {
-        if (store.damage() instanceof StoreDamagedException damage) {
+        if (env.storeHealth().damage() instanceof StoreDamagedException damage) {
             replaceStoreIfSafe(damage, peers);
-        } else if (!isCatchingUp(state)) {
+        }
+        if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
             server.tick();
         }
     }
@@ -104,7 +112,7 @@ public final class Scrubber {
                 logScrub.checkedBytes() + storeScrub.checkedBytes(),
                 completedMillis == 0 ? null : completedMillis,
                 logScrub.faults(),
-                store.damage() != null,
+                env.storeHealth().damage() != null,
                 client.comparedRecords(),
                 divergences.count(),
                 divergences.last());
@@ -115,8 +123,17 @@ public final class Scrubber {
      * with what it has: a train in a tunnel would otherwise trade one bad block for an empty database.
      */
     private void replaceStoreIfSafe(StoreDamagedException damage, Peers peers) {
-        if (env.log().extent().oldest().isEmpty() || peers.isCutoffHeldByPeer()) {
+        boolean isReplaceable = env.storeHealth().isLasting()
+                && (env.log().servable().oldest().isEmpty() || peers.isCutoffHeldByPeer());
+        if (isReplaceable && logCheck == LogCheck.DONE) {
             throw damage;
+        }
+        if (isReplaceable && logCheck == LogCheck.DUE) {
+            // The store's fault may not be the only one.
+            logCheck = LogCheck.UNDER_WAY;
+            env.loop().offload(Lane.UPKEEP, env.log()::checkAll, _ -> logCheck = LogCheck.DONE);
+        } else if (logCheck == LogCheck.DONE) {
+            logCheck = LogCheck.DUE;
         }
         if (!damageReported) {
             damageReported = true;

@@ -35,7 +35,7 @@ final class StoreScrub {
             throttle.step(
                     Lane.BULK,
                     () -> store.read(view -> readStep(view, from, maxBytes)),
-                    step -> step.map(this::onRead).orElse(0L));
+                    step -> step.map(this::onRead).orElse(throttle.pauseBytes()));
         }
     }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tideline.base.disk.Disk;
-import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -26,6 +26,11 @@ import tideline.sync.wire.Peer;
  * shares one unless that would more than double what it is sent. So all that need a whole one share it.
  */
 public final class SnapshotPool {
+    static final String MAKING = "making a snapshot";
+
+    /** Each try scans the store as far as the damage, and may not get past it. */
+    private static final long AFTER_DAMAGE_MILLIS = 5_000;
+
     /** Trains return in groups, and the first waits this long for the others. */
     private static final long GATHER_MILLIS = 300;
 
@@ -123,12 +128,13 @@ public final class SnapshotPool {
         estimates.add(() -> {
             ClockMap base = env.store().applied().meet(held);
             boolean mayCompact = mayCompact();
-            env.loop().offload(Lane.BULK, () -> mayCompact ? chooser.estimate(base) : SnapshotChooser.NEVER, choice -> {
+            Supplier<SnapshotChooser.Choice> choose = () -> mayCompact ? chooser.estimate(base) : SnapshotChooser.NEVER;
+            env.offloadRetryable(Lane.BULK, MAKING, choose, choice -> {
                 estimates.remove();
                 if (!estimates.isEmpty()) {
                     estimates.element().run();
                 }
-                then.accept(choice);
+                then.accept(choice.orElse(SnapshotChooser.NEVER));
             });
         });
         if (estimates.size() == 1) {
@@ -149,11 +155,11 @@ public final class SnapshotPool {
         if (taker.peer().canTake(KeyReached.class) && begunBy(taker).isEmpty()) {
             choosing.add(taker);
             ClockMap base = env.store().applied().meet(taker.held());
-            env.loop()
-                    .offload(
-                            Lane.BULK,
-                            () -> Optional.ofNullable(chooser.openPrepared(base, taker.fromKey())),
-                            prepared -> onChosen(taker, base, prepared));
+            env.offloadRetryable(
+                    Lane.BULK,
+                    MAKING,
+                    () -> Optional.ofNullable(chooser.openPrepared(base, taker.fromKey())),
+                    prepared -> onChosen(taker, base, prepared.flatMap(found -> found)));
         } else {
             waiting.add(taker);
             match();
@@ -189,7 +195,7 @@ public final class SnapshotPool {
         }
         if (!waiting.isEmpty() && !starting && snapshots.stream().noneMatch(ServedSnapshot::isBeingMade)) {
             starting = true;
-            env.loop().schedule(GATHER_MILLIS, this::start);
+            env.loop().schedule(env.storeHealth().damage() == null ? GATHER_MILLIS : AFTER_DAMAGE_MILLIS, this::start);
         }
     }
 
@@ -222,7 +228,7 @@ public final class SnapshotPool {
         byte[] fromKey = takers.getFirst().fromKey();
         long id = env.host().random().nextLong();
         String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
-        env.loop().offload(Lane.BULK, () -> open(fileName, base, fromKey), opened -> {
+        env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, base, fromKey), opened -> {
             starting = false;
             if (opened.orElse(null) instanceof Opened(var reader, var file)) {
                 env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
@@ -240,12 +246,13 @@ public final class SnapshotPool {
         takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
     }
 
-    private Optional<Opened> open(String fileName, ClockMap base, byte[] fromKey) {
+    private Opened open(String fileName, ClockMap base, byte[] fromKey) {
+        SnapshotReader reader = env.store().readSnapshot(base, fromKey);
         try {
-            Disk.File file = env.storage().disk().open(fileName);
-            return Optional.of(new Opened(env.store().readSnapshot(base, fromKey), file));
-        } catch (DiskFullException _) {
-            return Optional.empty();
+            return new Opened(reader, env.storage().disk().open(fileName));
+        } catch (RuntimeException failure) {
+            reader.close();
+            throw failure;
         }
     }
 

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
 import tideline.base.disk.Disk;
-import tideline.base.disk.DiskFullException;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
 import tideline.sync.host.Environment;
@@ -83,10 +82,11 @@ final class SpooledChunks implements ChunkSource {
 
     @Override
     public void delete() {
-        env.loop().offload(Lane.UPKEEP, () -> {
+        Runnable delete = () -> {
             file.close();
             env.storage().disk().delete(fileName);
-        });
+        };
+        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", delete, _ -> {});
     }
 
     /** The receiver would refuse a bad chunk too, but would then be given the same one again. */
@@ -103,7 +103,8 @@ final class SpooledChunks implements ChunkSource {
     private void makeNext(SnapshotReader reader, long offset) {
         boolean wanted = phase == Phase.MAKING;
         jobs++;
-        env.loop().offload(Lane.BULK, () -> spool(reader, offset, wanted), step -> {
+        env.offloadRetryable(Lane.BULK, SnapshotPool.MAKING, () -> spool(reader, offset, wanted), attempt -> {
+            Step step = attempt.orElse(new Step(Phase.ABANDONED, null));
             jobs--;
             if (step.spooled() instanceof Place place) {
                 places.add(place);
@@ -116,7 +117,6 @@ final class SpooledChunks implements ChunkSource {
     }
 
     private Step spool(SnapshotReader reader, long offset, boolean wanted) {
-        Phase outcome = wanted ? Phase.COMPLETE : Phase.ABANDONED;
         try {
             if (wanted && reader.nextChunk() instanceof SnapshotChunk(var bytes, var completeBefore)) {
                 file.write(offset, bytes);
@@ -127,10 +127,11 @@ final class SpooledChunks implements ChunkSource {
                         Phase.MAKING,
                         new Place(offset, bytes.length, Checksums.of(bytes, 0, bytes.length), completeBefore));
             }
-        } catch (DiskFullException _) {
-            outcome = Phase.ABANDONED;
+        } catch (RuntimeException failure) {
+            reader.close();
+            throw failure;
         }
         reader.close();
-        return new Step(outcome, null);
+        return new Step(wanted ? Phase.COMPLETE : Phase.ABANDONED, null);
     }
 }

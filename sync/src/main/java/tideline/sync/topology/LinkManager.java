@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.log.LogExtent;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
@@ -202,10 +201,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
     @Override
     public boolean isCutoffHeldByPeer() {
-        LogExtent log = env.log().extent();
-        return isHeldByPeer(log.oldest())
+        long soundFrom = env.log().soundFrom();
+        return isHeldByPeer(env.log().servable().oldest())
                 || table.withoutNeighbours().stream()
-                        .anyMatch(session -> session.outbound().isConfirmedThrough(log.start()));
+                        .anyMatch(session -> session.outbound().isConfirmedThrough(soundFrom));
     }
 
     @Override

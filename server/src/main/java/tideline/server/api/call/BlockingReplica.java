@@ -21,6 +21,7 @@ import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.server.http.Request;
 import tideline.server.net.ThreadedLoop;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.Replica;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ClockMaps;
@@ -66,11 +67,8 @@ public final class BlockingReplica {
         }
     }
 
-    /** Stops the replica, as if its own work had met the failure. */
-    public void fail(RuntimeException failure) {
-        loop.execute(() -> {
-            throw failure;
-        });
+    public void noteDamage(StoreDamagedException damage) {
+        replica.noteDamage(damage);
     }
 
     public boolean isStopping() {

@@ -23,6 +23,7 @@ import tideline.server.api.json.JsonInput;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -136,6 +137,10 @@ public final class RecordWrites {
                         413,
                         "Nothing was saved, because this replaces millions of other writers' values, and must list"
                                 + " them. Send fewer records or fields at a time, or use merge=latest.");
+            case WriteOutcome.Failed(StoreDamagedException _) ->
+                throw Problem.unavailable(
+                        "Nothing was saved, because this needs a part of the store that is damaged."
+                                + " Try again, or try another replica. A write with merge=latest and no condition reads nothing.");
             case WriteOutcome.Failed(var cause) -> throw new IllegalStateException("nothing was saved", cause);
         };
     }

@@ -118,6 +118,8 @@ public final class SnapshotStager implements SnapshotInstaller {
         ClockMap inherited = reclaimed.join(snapshot.reclaimed(), lineage);
         startFileOfWrites();
         jobs.awaitAll();
+        staging.checks().forEach(jobs::start);
+        jobs.awaitAll();
         target.install(staging, map, highestStamp, inherited);
     }
 

@@ -54,6 +54,7 @@ public final class SnapshotScanner implements SnapshotReader {
     private long takenBytes;
     private int takenOfFirst;
     private boolean ended;
+    private volatile boolean closed;
 
     /** Takes over the source. */
     public SnapshotScanner(
@@ -123,9 +124,17 @@ public final class SnapshotScanner implements SnapshotReader {
 
     @Override
     public void close() {
-        started.forEach(PageQueue::end);
-        workers.close();
-        source.close();
+        if (!closed) {
+            closed = true;
+            started.forEach(PageQueue::end);
+            workers.close();
+            source.close();
+        }
+    }
+
+    /** From any thread. */
+    public boolean isClosed() {
+        return closed;
     }
 
     private void startRanges() {

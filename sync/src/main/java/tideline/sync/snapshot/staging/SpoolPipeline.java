@@ -1,5 +1,6 @@
 package tideline.sync.snapshot.staging;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.DiscardReason;
@@ -22,7 +24,10 @@ final class SpoolPipeline {
 
     private record Rewind(long keptEntries, Consumer<TransferPosition> then) {}
 
-    private record Attempt<T>(@Nullable T result, @Nullable DiscardReason failure) {}
+    private record Attempt<T>(
+            @Nullable T result,
+            @Nullable DiscardReason failure,
+            @Nullable RuntimeException fault) {}
 
     private final Environment env;
     private final TransferSpool spool;
@@ -152,8 +157,7 @@ final class SpoolPipeline {
                 spool.keepFirst(keptEntries, position::advance);
             }
             if (position.entries() == 0) {
-                old.discard();
-                spool.delete();
+                discard(old);
             }
             return position;
         } finally {
@@ -161,11 +165,24 @@ final class SpoolPipeline {
         }
     }
 
+    /** The answer to any other failure is to come here, so this one has none. */
+    private void discard(SpoolLoader old) {
+        try {
+            old.discard();
+            spool.delete();
+        } catch (UncheckedIOException failure) {
+            throw new IllegalStateException("the disk will not even delete a file", failure);
+        }
+    }
+
     /** @param ended runs even if there has been a rewind since, which {@code then} does not */
     private <T> void offload(Lane lane, Supplier<T> work, Runnable ended, Consumer<T> then) {
         long startedIn = generation;
-        env.loop().offload(lane, () -> attempt(work), attempt -> {
+        env.loop().offload(lane, () -> attempt(work, lane), attempt -> {
             ended.run();
+            if (attempt.fault() instanceof RuntimeException fault) {
+                env.noteFailure("receiving a snapshot", fault);
+            }
             if (startedIn == generation && attempt.failure() instanceof DiscardReason failure) {
                 onFailure.accept(failure);
             } else if (startedIn == generation && attempt.result() instanceof T result) {
@@ -176,15 +193,21 @@ final class SpoolPipeline {
         });
     }
 
-    private static <T> Attempt<T> attempt(Supplier<T> work) {
+    private static <T> Attempt<T> attempt(Supplier<T> work, Lane lane) {
         try {
-            return new Attempt<>(work.get(), null);
+            return new Attempt<>(work.get(), null, null);
         } catch (DiskFullException _) {
-            return new Attempt<>(null, DiscardReason.DISK_FULL);
+            return new Attempt<>(null, DiscardReason.DISK_FULL, null);
         } catch (MalformedException _) {
-            return new Attempt<>(null, DiscardReason.MALFORMED);
+            return new Attempt<>(null, DiscardReason.MALFORMED, null);
         } catch (StaleSnapshotException _) {
-            return new Attempt<>(null, DiscardReason.STALE);
+            return new Attempt<>(null, DiscardReason.STALE, null);
+        } catch (UncheckedIOException | StoreDamagedException fault) {
+            // What runs on that lane writes the log. All else here can be fetched again.
+            if (lane == Lane.COMMIT) {
+                throw fault;
+            }
+            return new Attempt<>(null, DiscardReason.MALFORMED, fault);
         }
     }
 
