@@ -44,6 +44,7 @@ public final class SalvagedLog {
     private record Known(ClockMap writes, boolean isWhole, boolean mayHideMore) {}
 
     private final Disk disk;
+    private final boolean hasStore;
     private final List<SegmentName> segments;
     private OpenSpans.Account spans;
     private Known known;
@@ -56,6 +57,12 @@ public final class SalvagedLog {
     private @Nullable Piece next;
 
     public SalvagedLog(Disk disk) {
+        this(disk, false);
+    }
+
+    /** @param hasStore whether a store lies beside it, which may have the writes that it only names */
+    public SalvagedLog(Disk disk, boolean hasStore) {
+        this.hasStore = hasStore;
         this.disk = disk;
         this.segments = new ArrayList<>(SegmentName.among(disk.list()));
         this.isSpent = !Log.exists(disk);
@@ -68,6 +75,16 @@ public final class SalvagedLog {
         var head = new SegmentHead(0, writes, ClockMap.EMPTY, ArrivalTimes.at(0));
         disk.replace(
                 SegmentName.raw(1).file(), CommitFile.headed(1, head.toBytes()).toBytes());
+    }
+
+    /** Likewise, where nothing says which writes there were. Nothing can prove that they are all back. */
+    public static void standInForUnknown(Disk disk) {
+        disk.replace(SegmentName.raw(1).file(), new byte[0]);
+    }
+
+    /** Whether {@link #known} has all the writes that it had. */
+    public boolean isAccountedFor() {
+        return known.isWhole();
     }
 
     /** Every write that it is known to have had, readable or not. Some of these tags may imply others. */
@@ -114,9 +131,9 @@ public final class SalvagedLog {
         return offered;
     }
 
-    /** Whether it has intact writes that are not held. */
+    /** Whether it has intact writes that are not held, or the store beside it may have. */
     public boolean hasUnplaced(CausalContext held) {
-        return firstUnplaced(held) != null;
+        return firstUnplaced(held) != null || (hasStore && !isHeld(held));
     }
 
     /** Every readable block with a write that is not held, whether or not it could follow on. */

@@ -65,7 +65,10 @@ final class DamageAtStart {
             return;
         }
         LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
-        folder.quarantine().takeStore(folder.store(), isStoreLogged());
+        if (!isStoreLogged()) {
+            folder.quarantine().awaitUnknownWrites();
+        }
+        folder.quarantine().takeStore(folder.store());
     }
 
     private boolean triesAgain() {

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
@@ -21,8 +20,6 @@ import tideline.sync.metadata.ReplicaMetadata;
  */
 public final class Quarantine {
     private static final String CONDEMNED = "DAMAGED";
-
-    private static final String UNLOGGED = "store-without-log";
 
     private final Path folder;
 
@@ -43,14 +40,19 @@ public final class Quarantine {
         take(log, "log");
     }
 
-    /** @param isLogged whether a log says what it holds. If not, nothing shows that all is back, and only an operator deletes it. */
-    public void takeStore(Path store, boolean isLogged) throws IOException {
-        take(store, isLogged ? "store" : UNLOGGED);
+    public void takeStore(Path store) throws IOException {
+        take(store, "store");
     }
 
     /** Records what a store holds, before it is set aside with no log to say so. */
     public void awaitWrites(ClockMap writes) {
         SalvagedLog.standIn(new FileDisk(nextPlace("log")), writes);
+        new FileDisk(folder).syncFolder();
+    }
+
+    /** Likewise, for a store that cannot say. Only an operator will delete it. */
+    public void awaitUnknownWrites() {
+        SalvagedLog.standInForUnknown(new FileDisk(nextPlace("log")));
         new FileDisk(folder).syncFolder();
     }
 
@@ -62,9 +64,10 @@ public final class Quarantine {
                 .toList();
     }
 
-    /** Whether a store here takes room that its successor needs. */
+    /** Whether a store here takes room that its successor needs, and the logs here name all that it holds. */
     public boolean crowdsTheDisk() {
-        return setAside("store").stream().anyMatch(this::isInTheWay);
+        return setAside("store").stream().anyMatch(this::isInTheWay)
+                && logs().stream().allMatch(SalvagedLog::isAccountedFor);
     }
 
     /** Deletes such stores. Even a damaged one may be the last copy of its writes, so the caller must know of another. */
@@ -74,9 +77,7 @@ public final class Quarantine {
 
     /** Oldest first. */
     public List<Path> stores() {
-        return Stream.concat(setAside("store").stream(), setAside(UNLOGGED).stream())
-                .sorted()
-                .toList();
+        return setAside("store");
     }
 
     public boolean isEmpty() {
@@ -85,7 +86,8 @@ public final class Quarantine {
 
     /** Oldest first. */
     public List<SalvagedLog> logs() {
-        return logDisks().stream().map(SalvagedLog::new).toList();
+        boolean hasStore = !stores().isEmpty();
+        return logDisks().stream().map(disk -> new SalvagedLog(disk, hasStore)).toList();
     }
 
     /** Hands a log that has not begun what its predecessor knew of the fleet and of the lineage. */
@@ -102,7 +104,7 @@ public final class Quarantine {
 
     /** Deletes everything, unless a log here still has writes that this disk or every other lacks. Returns whether it is empty. */
     public boolean clearIfSpent() {
-        if (logDisks().stream().anyMatch(Log::exists) || !setAside(UNLOGGED).isEmpty()) {
+        if (logDisks().stream().anyMatch(Log::exists)) {
             return false;
         }
         FileTrees.delete(folder);

@@ -6,34 +6,56 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tideline.base.disk.FileDisk;
+import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.LogInspection;
 import tideline.log.SalvagedLog;
 import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.entry.StoredRecord;
+import tideline.record.merge.RecordState;
 import tideline.server.DataFolder;
+import tideline.store.rocks.TableRemains;
+import tideline.store.row.RowCursor;
 
 /**
- * The writes that came after one which damage destroyed before any peer had it. They can never be applied under their
- * own tags, and making them again could overwrite newer edits, so that is for a person to decide.
+ * The writes that came after one which damage destroyed before any peer had it, or that only a damaged store still has.
+ * They can never be applied under their own tags, and making them again could overwrite newer edits, so that is for a
+ * person to decide.
  */
 public final class UnplacedWrites {
+    private static final Logger LOG = LoggerFactory.getLogger(UnplacedWrites.class);
+
     private UnplacedWrites() {}
 
-    /** Prints them in order as the lines of a batch, and returns how many there are. */
+    /** Prints them as the lines of a batch, and returns how many there are. The logs' come last, in their order. */
     public static long print(DataFolder folder, Writer out) throws IOException {
         var lineage = new Lineage();
-        var held = new CausalContext(
-                lineage,
-                LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest());
+        ClockMap newest =
+                LogInspection.extentOf(new FileDisk(folder.log()), lineage).newest();
+        var held = new CausalContext(lineage, newest);
+        List<SalvagedLog> logs = folder.quarantine().logs();
         long count = 0;
         try (JsonGenerator json = new JsonFactory().createGenerator(out).setRootValueSeparator(null)) {
-            for (SalvagedLog log : folder.quarantine().logs()) {
+            if (!logs.stream().allMatch(log -> log.isHeld(held))) {
+                for (Path store : folder.quarantine().stores()) {
+                    count += print(store, held, json);
+                }
+            }
+            for (SalvagedLog log : logs) {
                 for (var blocks = log.unplaced(held).iterator(); blocks.hasNext(); ) {
                     count += print(blocks.next(), held, json);
                 }
@@ -42,24 +64,53 @@ public final class UnplacedWrites {
         return count;
     }
 
+    /** A store has no writes, only what they add up to. So each record that has some which are not held gets one line. */
+    private static long print(Path store, CausalContext held, JsonGenerator json) throws IOException {
+        long count = 0;
+        var cached = new CachedCausalContext(held);
+        try (var remains = new TableRemains(store)) {
+            for (RowCursor rows = remains.rows(); rows.next(); ) {
+                StoredRecord stored = rows.state() instanceof RecordState small ? small.reduced() : rows.state();
+                if (!stored.isWithin(cached)) {
+                    print(rows.key(), stored, held, json);
+                    count++;
+                }
+            }
+            if (remains.gaps() > 0) {
+                LOG.warn("{} parts of {} cannot be read, and are left out", remains.gaps(), store);
+            }
+        }
+        return count;
+    }
+
+    private static void print(Key key, StoredRecord stored, CausalContext held, JsonGenerator json) throws IOException {
+        if (stored instanceof RecordState small && small.lacking(held).visible(key) instanceof Merged news) {
+            print(Op.PATCH, key, Merge.KEEP, news.body(), json);
+        } else if (stored.visible(key) instanceof Merged whole) {
+            print(Op.PUT, key, Merge.KEEP, whole.body(), json);
+        } else {
+            print(Op.DELETE, key, Merge.KEEP, List.of(), json);
+        }
+    }
+
     private static long print(Block block, CausalContext held, JsonGenerator json) throws IOException {
         for (Write write : block.writes()) {
             if (!held.covers(write.tag())) {
-                print(write, json);
+                print(write.op(), write.key(), write.merge(), write.fields(), json);
             }
         }
         return block.writeCount() - held.overlap(block.ranges());
     }
 
-    private static void print(Write write, JsonGenerator json) throws IOException {
+    private static void print(Op op, Key key, Merge merge, List<Field> fields, JsonGenerator json) throws IOException {
         json.writeStartObject();
-        json.writeStringField("op", write.op().name().toLowerCase(Locale.ROOT));
-        json.writeStringField("collection", write.key().collection());
-        json.writeStringField("id", write.key().id());
-        json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
-        if (write.op() != Op.DELETE) {
+        json.writeStringField("op", op.name().toLowerCase(Locale.ROOT));
+        json.writeStringField("collection", key.collection());
+        json.writeStringField("id", key.id());
+        json.writeStringField("merge", merge.name().toLowerCase(Locale.ROOT));
+        if (op != Op.DELETE) {
             json.writeObjectFieldStart("body");
-            for (Field field : write.fields()) {
+            for (Field field : fields) {
                 json.writeFieldName(field.name());
                 json.writeRawValue(field.json() == null ? "null" : new String(field.json(), UTF_8));
             }

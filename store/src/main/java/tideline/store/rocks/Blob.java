@@ -1,17 +1,23 @@
 package tideline.store.rocks;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import tideline.record.entry.EntrySource;
 import tideline.store.api.StoreDamagedException;
 
 /** Reads a blob a chunk at a time, for as long as somebody retains the disk view. */
 final class Blob implements EntrySource {
-    private final DiskView diskView;
+    /** Gives the value of a chunk's key, or null. */
+    interface Chunks {
+        byte @Nullable [] get(byte[] key);
+    }
+
+    private final Chunks chunks;
     private final byte[] recordKey;
     private final BlobRef ref;
 
-    Blob(DiskView diskView, byte[] recordKey, BlobRef ref) {
-        this.diskView = diskView;
+    Blob(Chunks chunks, byte[] recordKey, BlobRef ref) {
+        this.chunks = chunks;
         this.recordKey = recordKey;
         this.ref = ref;
     }
@@ -23,7 +29,7 @@ final class Blob implements EntrySource {
 
     @Override
     public ByteBuffer from(long position) {
-        byte[] chunk = diskView.chunk(BlobRef.chunkKey(recordKey, ref.id(), position / BlobRef.CHUNK_BYTES));
+        byte[] chunk = chunks.get(BlobRef.chunkKey(recordKey, ref.id(), position / BlobRef.CHUNK_BYTES));
         int offset = (int) (position % BlobRef.CHUNK_BYTES);
         if (chunk == null || offset >= chunk.length) {
             throw new StoreDamagedException("the store is damaged: part of a large record is missing");

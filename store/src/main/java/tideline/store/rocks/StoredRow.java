@@ -21,7 +21,7 @@ public record StoredRow(List<BlobRef> blobs, ByteBuffer entries) {
     /** All of the record's entries, in the row and in its blobs. */
     public List<EntrySource> sources(byte[] key, DiskView diskView) {
         List<EntrySource> sources = new ArrayList<>(blobs.size() + 1);
-        blobs.forEach(ref -> sources.add(new Blob(diskView, key, ref)));
+        blobs.forEach(ref -> sources.add(new Blob(diskView::chunk, key, ref)));
         if (entries.hasRemaining()) {
             sources.add(EntrySource.of(entries));
         }

@@ -1,0 +1,164 @@
+package tideline.store.rocks;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.FileTrees;
+import tideline.record.entry.EntrySource;
+import tideline.record.entry.StoredRecord;
+import tideline.store.api.StoreDamagedException;
+import tideline.store.row.MergedCursor;
+import tideline.store.row.OperandList;
+import tideline.store.row.RowCursor;
+import tideline.store.row.RowKeys;
+
+/**
+ * The rows that can still be read from a store's tables, whatever has become of its list of them. It steps over bad
+ * blocks, and changes nothing. For one thread.
+ */
+public final class TableRemains implements AutoCloseable {
+    private final RocksOptions options;
+    private final ReadOptions reads;
+    private final List<SstFileReader> tables = new ArrayList<>();
+    private final List<SstFileReaderIterator> iterators = new ArrayList<>();
+    private int gaps;
+
+    public TableRemains(Path folder) {
+        RocksDB.loadLibrary();
+        options = new RocksOptions();
+        reads = new ReadOptions().setFillCache(false);
+        FileTrees.children(folder).stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .forEach(this::open);
+    }
+
+    public RowCursor rows() {
+        return new MergedCursor(tables.stream().<RowCursor>map(TableCursor::new).toList());
+    }
+
+    /** How many tables, stretches of one, or large values have been unreadable so far. */
+    public int gaps() {
+        return gaps;
+    }
+
+    @Override
+    public void close() {
+        iterators.forEach(SstFileReaderIterator::close);
+        tables.forEach(SstFileReader::close);
+        reads.close();
+        options.close();
+    }
+
+    private void open(Path file) {
+        SstFileReader table = new SstFileReader(options.options());
+        try {
+            table.open(file.toString());
+            tables.add(table);
+        } catch (RocksDBException _) {
+            table.close();
+            gaps++;
+        }
+    }
+
+    private byte @Nullable [] chunk(byte[] key) {
+        for (SstFileReader table : tables) {
+            try (SstFileReaderIterator iterator = table.newIterator(reads)) {
+                iterator.seek(key);
+                if (iterator.isValid() && Arrays.equals(iterator.key(), key)) {
+                    return iterator.value();
+                }
+            }
+        }
+        return null;
+    }
+
+    private final class TableCursor extends RowCursor {
+        private final SstFileReaderIterator iterator;
+        private final ByteWriter row = new ByteWriter();
+        private byte @Nullable [] key;
+
+        TableCursor(SstFileReader table) {
+            iterator = table.newIterator(reads);
+            iterators.add(iterator);
+        }
+
+        @Override
+        public boolean next() {
+            if (key == null) {
+                key = RowKeys.first();
+                iterator.seek(key);
+            } else {
+                iterator.next();
+            }
+            if (!iterator.isValid() && !(hasFailed() && passGap(key))) {
+                return false;
+            }
+            key = iterator.key();
+            show(key, recordOf(key, StoredRow.parse(ByteBuffer.wrap(iterator.value()))), row);
+            return true;
+        }
+
+        private StoredRecord recordOf(byte[] rowKey, StoredRow stored) {
+            OperandList operands = new OperandList();
+            operands.add(EntrySource.of(stored.entries()));
+            for (BlobRef ref : stored.blobs()) {
+                Blob blob = new Blob(TableRemains.this::chunk, rowKey, ref);
+                try {
+                    for (long position = 0; position < blob.sizeBytes(); ) {
+                        position += blob.from(position).remaining();
+                    }
+                    operands.add(blob);
+                } catch (StoreDamagedException _) {
+                    gaps++;
+                }
+            }
+            return operands.toRecord();
+        }
+
+        /** Nothing tells at which key a bad block ends. So it tries ever further keys, and walks back from the first that answers. */
+        private boolean passGap(byte[] last) {
+            gaps++;
+            for (int length = last.length; length > 0; length--) {
+                for (int step = 1; step <= 256; step *= 2) {
+                    byte[] further = Arrays.copyOf(last, length);
+                    further[length - 1] = (byte) Math.min(0xff, (last[length - 1] & 0xff) + step);
+                    iterator.seek(further);
+                    if (!iterator.isValid() && !hasFailed()) {
+                        iterator.seekToLast();
+                    }
+                    if (iterator.isValid() && Arrays.compareUnsigned(iterator.key(), last) > 0) {
+                        return walkBackTo(last);
+                    }
+                }
+            }
+            return false;
+        }
+
+        private boolean walkBackTo(byte[] last) {
+            byte[] first = iterator.key();
+            for (; iterator.isValid() && Arrays.compareUnsigned(iterator.key(), last) > 0; iterator.prev()) {
+                first = iterator.key();
+            }
+            iterator.seek(first);
+            return iterator.isValid();
+        }
+
+        private boolean hasFailed() {
+            try {
+                iterator.status();
+                return false;
+            } catch (RocksDBException _) {
+                return true;
+            }
+        }
+    }
+}
