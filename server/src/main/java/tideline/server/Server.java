@@ -40,7 +40,6 @@ import tideline.server.net.IsolatedNetwork;
 import tideline.server.net.LinkMemory;
 import tideline.server.net.NeighbourDiscovery;
 import tideline.server.net.SocketNetwork;
-import tideline.server.net.SocketThreads;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.Replica;
@@ -48,6 +47,7 @@ import tideline.sync.host.Host;
 import tideline.sync.host.Lane;
 import tideline.sync.host.Network;
 import tideline.sync.host.Storage;
+import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -77,6 +77,7 @@ public final class Server implements AutoCloseable {
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
     private final HttpService http;
+    private final ClientPort clients;
     private final Channel clientPort;
     private final @Nullable Channel peerPort;
     private final Config config;
@@ -86,10 +87,14 @@ public final class Server implements AutoCloseable {
 
     /** Returns once the replica has recovered, and answers clients and peers. */
     public static Server start(Config config) throws StartupException {
+        return start(config, new ClientPort());
+    }
+
+    private static Server start(Config config, ClientPort clients) throws StartupException {
         NativeLibraries.load(config.security().tls() != null);
         var resources = new ResourceStack();
         try {
-            var server = new Server(config, resources);
+            var server = new Server(config, resources, clients);
             server.openDoors();
             return server;
         } catch (IOException
@@ -98,18 +103,21 @@ public final class Server implements AutoCloseable {
                 | UnknownFormatException
                 | LogDamagedException
                 | StoreDamagedException e) {
+            clients.close();
             resources.close();
             throw new StartupException("cannot open the data in " + config.data() + ": " + e.getMessage(), e);
         } catch (StartupException | RuntimeException e) {
+            clients.close();
             resources.close();
             throw e;
         }
     }
 
-    private Server(Config config, ResourceStack resources) throws IOException, StartupException {
+    private Server(Config config, ResourceStack resources, ClientPort clients) throws IOException, StartupException {
         RandomGenerator random = new SecureRandom();
         this.config = config;
         this.resources = resources;
+        this.clients = clients;
         guard = new AccessGuard(config);
         folder = resources.add(DataFolder.open(config.data(), config.replica().name()));
         folder.reserve().releaseIfNeeded();
@@ -119,15 +127,7 @@ public final class Server implements AutoCloseable {
         boolean isolated = config.security().isolated();
         Network links = isolated ? new IsolatedNetwork(loop) : network;
         StoredReplica stored = resources.add(StoredReplica.open(
-                config,
-                folder,
-                new Host(
-                        loop,
-                        new ProcessorUse(),
-                        links,
-                        guard.revocations(),
-                        random,
-                        event -> LOG.info("{}", event.describe()))));
+                config, folder, new Host(loop, new ProcessorUse(), links, guard.revocations(), random, this::onEvent)));
         replica = stored.replica();
         lineage = stored.storage().lineage();
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
@@ -154,8 +154,7 @@ public final class Server implements AutoCloseable {
                 new CrossOrigin(api, guard.origins()),
                 Math.min(MAX_CLIENT_CONNECTIONS, Descriptors.limit() / 2),
                 new BodyBudget(bodies, HeapShare.EDITS.bytes() / EDIT_BYTES_PER_BODY_BYTE));
-        SocketThreads sockets = resources.add(SocketThreads.forClients());
-        clientPort = bind("--http", config.http(), address -> sockets.bind(address, this::serveClient));
+        clientPort = bind("--http", config.http(), clients::bind);
         Address listen = isolated ? null : config.listen();
         peerPort = listen == null ? null : bind("--listen", listen, address -> network.bind(address, replica::accept));
     }
@@ -169,7 +168,7 @@ public final class Server implements AutoCloseable {
         return config.listen() == null || peerPort == null ? null : boundAddress(config.listen(), peerPort);
     }
 
-    /** Blocks until a broken invariant or a failed disk has stopped the replica. */
+    /** Blocks until a broken invariant or a failed disk has stopped the replica, or it wants a new store. */
     public Throwable awaitFailure() {
         return failure.join();
     }
@@ -177,18 +176,21 @@ public final class Server implements AutoCloseable {
     /** Answers the requests under way, and then stops. */
     @Override
     public void close() {
+        clientPort.close().awaitUninterruptibly();
         close(GRACE);
+        clients.close();
     }
 
-    /** Stops so that the next start rebuilds the store. That start needs the folder, so this waits longer for it. */
-    void closeCondemningStore() {
+    /** Stops, and starts again on a new store. That start needs the folder, so this waits longer for it. */
+    Server restartWithoutStore() throws StartupException {
         Quarantine.condemn(folder.store());
+        clients.pause();
         close(Duration.ofMinutes(1));
+        return start(config, clients);
     }
 
     private void close(Duration patience) {
         try {
-            clientPort.close().awaitUninterruptibly();
             blockingReplica.beginShutdown();
             http.drain(GRACE);
             var stopped = new CompletableFuture<Boolean>();
@@ -226,7 +228,16 @@ public final class Server implements AutoCloseable {
         if (peerPort != null) {
             peerPort.config().setAutoRead(true);
         }
-        clientPort.config().setAutoRead(true);
+        clients.open(this::serveClient);
+    }
+
+    private void onEvent(ReplicaEvent event) {
+        if (event instanceof ReplicaEvent.StoreGivenUp(String problem)) {
+            // The loop goes on, so that the calls under way are answered.
+            failure.complete(new StoreDamagedException(problem));
+        } else {
+            LOG.info("{}", event.describe());
+        }
     }
 
     private void serveClient(Channel channel) {

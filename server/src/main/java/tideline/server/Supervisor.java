@@ -8,12 +8,10 @@ import tideline.store.api.StoreDamagedException;
 public final class Supervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
-    private final Config config;
     private Server server;
     private boolean running = true;
 
     public Supervisor(Config config) throws StartupException {
-        this.config = config;
         this.server = Server.start(config);
     }
 
@@ -47,8 +45,7 @@ public final class Supervisor implements AutoCloseable {
         if (running) {
             LOG.error("{}; starting again without it", damage.getMessage());
             running = false;
-            server.closeCondemningStore();
-            server = Server.start(config);
+            server = server.restartWithoutStore();
             running = true;
         }
         return running;

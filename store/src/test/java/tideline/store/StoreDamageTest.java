@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.put;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -16,9 +19,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.bytes.MalformedException;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.Merged;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
@@ -82,6 +89,65 @@ class StoreDamageTest {
                     while (reader.nextChunk() != null) {}
                 });
             }
+        }
+    }
+
+    @Test
+    void aStoreOpensAgainThoughItWasClosedAmidSnapshots() {
+        try (Store store = RocksStore.open(folder, lineage)) {
+            store.readSnapshot(ClockMap.EMPTY).nextChunk();
+            store.stageSnapshot();
+        }
+        RocksStore.open(folder, lineage).close();
+    }
+
+    @Test
+    void aStagedFileThatHasRottedIsNeverInstalled(@TempDir Path other) throws IOException {
+        try (Store source = RocksStore.open(folder, lineage);
+                Store store = RocksStore.open(other, lineage);
+                SnapshotReader reader = source.readSnapshot(ClockMap.EMPTY);
+                SnapshotInstaller installer = store.stageSnapshot()) {
+            installer.begin(reader.map());
+            while (reader.nextChunk() instanceof SnapshotChunk chunk) {
+                installer.add(chunk.bytes());
+            }
+            while (FileTrees.children(other.resolve("incoming")).isEmpty()) {
+                Thread.yield();
+            }
+            Path staged = FileTrees.children(other.resolve("incoming")).getFirst();
+            flip(staged, Byte.SIZE * (int) Files.size(staged) / 2);
+
+            assertThrows(MalformedException.class, () -> installer.install(reader.map()));
+            assertEquals(ClockMap.EMPTY, store.applied());
+        }
+    }
+
+    @Test
+    void noFlippedLengthInTheManifestCostsATableThatTheLogCannotReplace() throws IOException {
+        Path manifest = files("MANIFEST").getFirst();
+        byte[] sound = Files.readAllBytes(manifest);
+        ByteBuffer records = ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN);
+        List<Path> tables = files(".sst");
+        for (int at = 0; at < sound.length; at += 7 + records.getShort(at + 4)) {
+            flip(manifest, Byte.SIZE * (at + 5) + 6);
+            assertThrows(StoreDamagedException.class, () -> {
+                StoreInspection.requireNoTableLost(folder, applied::equals);
+                RocksStore.open(folder, lineage).close();
+            });
+            assertEquals(tables, files(".sst"));
+            Files.write(manifest, sound);
+        }
+    }
+
+    @Test
+    void aTornLastRecordOfTheManifestCostsOnlyItsFlush() throws IOException {
+        try (var manifest = new RandomAccessFile(files("MANIFEST").getFirst().toFile(), "rw")) {
+            manifest.seek(manifest.length() - 40);
+            manifest.write(new byte[40]);
+        }
+        StoreInspection.requireNoTableLost(folder, _ -> true);
+        try (Store store = RocksStore.open(folder, lineage)) {
+            assertEquals(ClockMap.EMPTY, store.applied());
         }
     }
 

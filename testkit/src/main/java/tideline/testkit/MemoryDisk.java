@@ -25,6 +25,7 @@ public final class MemoryDisk implements Disk {
     private long capacityBytes = Long.MAX_VALUE;
     private long changesUntilPowerCut = Long.MAX_VALUE;
     private boolean nextSyncFails;
+    private @Nullable String failingName;
     private long bytesRead;
 
     /** Loses or tears what was not synced, and turns the power back on. */
@@ -63,6 +64,16 @@ public final class MemoryDisk implements Disk {
     /** From now on any read that takes in this byte fails, as on a bad sector. */
     public synchronized void refuseReadsAt(String name, long offset) {
         unreadable.put(existing(name), offset);
+    }
+
+    /** The next write to a file whose name has this in it fails, as on a bad sector. */
+    public synchronized void failNextWriteTo(String namePart) {
+        failingName = namePart;
+    }
+
+    /** Whether that has yet to happen. */
+    public synchronized boolean awaitsFailingWrite() {
+        return failingName != null;
     }
 
     public synchronized void stopRefusingReads() {
@@ -185,6 +196,13 @@ public final class MemoryDisk implements Disk {
         public void write(long offset, byte[] bytes) {
             synchronized (MemoryDisk.this) {
                 drawPower();
+                if (failingName instanceof String part
+                        && visible.entrySet().stream()
+                                .anyMatch(file -> file.getValue().equals(inode)
+                                        && file.getKey().contains(part))) {
+                    failingName = null;
+                    throw new UncheckedIOException(new IOException("Input/output error"));
+                }
                 long room = size() - offset + Math.min(usableBytes(), Integer.MAX_VALUE);
                 inode.write((int) offset, Arrays.copyOf(bytes, Math.clamp(room, 0, bytes.length)));
                 if (room < bytes.length) {

@@ -73,6 +73,9 @@ public sealed interface ReplicaEvent {
     /** The store has been found damaged. It is replaced only once the log or a linked peer holds all its writes. */
     record StoreDamaged(String problem) implements ReplicaEvent {}
 
+    /** Now it can be, and whoever runs the replica should start it again on a new store. */
+    record StoreGivenUp(String problem) implements ReplicaEvent {}
+
     /** The two replicas hold the same writes to some record among these keys, and show it differently. */
     record Diverged(String peer, KeyInterval keys) implements ReplicaEvent {}
 
@@ -135,6 +138,7 @@ public sealed interface ReplicaEvent {
             case OptionalWorkFailed(var work, var cause) -> work + " failed, and will be tried again: " + cause;
             case StoreDamaged(var problem) ->
                 problem + "; it will be replaced once a peer that can refill it is linked";
+            case StoreGivenUp(var problem) -> problem + "; it can be replaced now";
             case Diverged(var peer, var keys) ->
                 "records differ between here and %s, among the keys %s".formatted(peer, keys.describe());
             case DiskFull(var full) -> full ? "the disk is full: refusing writes" : "the disk has room again";

@@ -33,7 +33,8 @@ public final class Scrubber {
     private enum LogCheck {
         DUE,
         UNDER_WAY,
-        DONE
+        DONE,
+        ACTED_ON
     }
 
     /** Progress is saved whenever the scrub could have taken this many steps: about every two minutes. */
@@ -82,7 +83,6 @@ public final class Scrubber {
         }
     }
 
-    /** @throws StoreDamagedException once that is the best way to mend the store */
     public void tick(ReplicaState state, Peers peers) {
         if (env.storeHealth().damage() instanceof StoreDamagedException damage) {
             replaceStoreIfSafe(damage, peers);
@@ -126,9 +126,9 @@ public final class Scrubber {
         boolean isReplaceable = env.storeHealth().isLasting()
                 && (env.log().servable().oldest().isEmpty() || peers.isCutoffHeldByPeer());
         if (isReplaceable && logCheck == LogCheck.DONE) {
-            throw damage;
-        }
-        if (isReplaceable && logCheck == LogCheck.DUE) {
+            env.report(new ReplicaEvent.StoreGivenUp(String.valueOf(damage.getMessage())));
+            logCheck = LogCheck.ACTED_ON;
+        } else if (isReplaceable && logCheck == LogCheck.DUE) {
             // The store's fault may not be the only one.
             logCheck = LogCheck.UNDER_WAY;
             env.loop().offload(Lane.UPKEEP, env.log()::checkAll, _ -> logCheck = LogCheck.DONE);

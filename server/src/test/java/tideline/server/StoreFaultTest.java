@@ -1,0 +1,181 @@
+package tideline.server;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.server.TestServer.eventually;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.StringWriter;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
+import tideline.server.offline.UnplacedWrites;
+import tideline.sync.model.ReplicaSettings;
+import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
+
+/** A train in a tunnel, whose log no longer has its old records, meets a bad block of its store. */
+class StoreFaultTest {
+    private static final String NOBODY = "127.0.0.1:1";
+    private static final int RECORDS = 2_000;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void onlyTheCallsThatNeedTheBlockFailAndThePortStaysOpenWhileTheStoreIsReplaced() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+            RecoveryFromDamageTest.spoil(RecoveryFromDamageTest.largestTable(file("store")), 1);
+
+            try (var train = train(NOBODY)) {
+                train.put("/v1/records/work/1", "{}").expect(200);
+                String bad = firstUnreadable(train);
+                eventually(
+                        "it is noted",
+                        () -> train.get("/v1/status")
+                                .json()
+                                .at("/scrub/store_damaged")
+                                .asBoolean());
+                train.call("DELETE", bad, "").expect(503);
+                Thread.sleep(1_500);
+
+                assertEquals(
+                        "offline", train.get("/v1/records/notes/0").expect(200).header("Tideline-State"));
+                train.call("DELETE", "/v1/records/work/1", "").expect(200);
+                assertFalse(Files.exists(file("salvage")));
+            }
+
+            try (var train = train(depot.listenAddress())) {
+                URI port = URI.create("http://" + train.httpAddress());
+                String bad = firstUnreadable(train);
+                eventually("the record is back", () -> {
+                    new Socket(port.getHost(), port.getPort()).close();
+                    return statusOf(train, bad) == 200;
+                });
+                assertEquals(port, URI.create("http://" + train.httpAddress()));
+                eventually("the delete has arrived", () -> statusOf(train, "/v1/records/work/1") == 404);
+            }
+        }
+    }
+
+    @Test
+    void aBadBlockWhereTheIndexesAreDefinedPreventsNoStart() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, "work-orders", "");
+        }
+        try (var table = new RandomAccessFile(
+                RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
+            table.seek(100);
+            table.writeLong(-1);
+        }
+        try (var train = train(NOBODY)) {
+            assertNotEquals(200, statusOf(train, "/v1/indexes?allow_partial=true"));
+            eventually(
+                    "the log has refilled it",
+                    () -> statusOf(train, "/v1/records/work-orders/0?allow_partial=true") == 200);
+        }
+    }
+
+    @Test
+    void whatOnlyAStoreThatWasSetAsideHasIsPrintedButForItsBadBlocks() throws Exception {
+        String photo = "{\"photo\":\"" + "x".repeat(700_000) + "\"}";
+        try (var train = train(NOBODY)) {
+            write(train, "notes", "");
+            train.put("/v1/records/photos/1", photo).expect(200);
+        }
+        FileTrees.delete(file("log"));
+        Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+        try (var table = new RandomAccessFile(
+                RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
+            for (int third = 1; third < 3; third++) {
+                table.seek(third * table.length() / 3);
+                table.writeLong(-1);
+            }
+        }
+        try (var depot = TestServer.depot(dir, "depot")) {
+            try (var train = train(depot.listenAddress())) {
+                train.put("/v1/records/work/1?wait_for=peer&timeout=60s", "{}").expect(200);
+            }
+            var lines = new StringWriter();
+            try (DataFolder folder = DataFolder.open(file(""), "train")) {
+                assertFalse(folder.quarantine().clearIfSpent());
+                long count = UnplacedWrites.print(folder, lines);
+                assertTrue(count > RECORDS - 300 && count < RECORDS, count + " lines");
+            }
+            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+            assertEquals(
+                    700_000,
+                    depot.get("/v1/records/photos/1")
+                            .json()
+                            .at("/body/photo")
+                            .asText()
+                            .length());
+        }
+    }
+
+    private void fill(TestServer depot) throws Exception {
+        try (var train = train(depot.listenAddress())) {
+            write(train, "notes", "?wait_for=peer&timeout=60s");
+            train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            eventually("the log is cut", () -> !Files.exists(file("log/000000000001.log")));
+        }
+    }
+
+    private static void write(TestServer replica, String collection, String query) throws Exception {
+        var random = new Random(1);
+        String lines = IntStream.range(0, RECORDS)
+                .mapToObj(id -> "{\"op\":\"put\",\"collection\":\"%s\",\"id\":\"%d\",\"body\":{\"n\":\"%x%x\"}}\n"
+                        .formatted(collection, id, random.nextLong(), random.nextLong()))
+                .collect(joining());
+        replica.call("POST", "/v1/batch" + query, lines).expect(200);
+    }
+
+    private static String firstUnreadable(TestServer replica) throws Exception {
+        for (int id = 0; id < RECORDS; id += 20) {
+            if (statusOf(replica, "/v1/records/notes/" + id) == 503) {
+                return "/v1/records/notes/" + id;
+            }
+        }
+        throw new AssertionError("no read met the damage");
+    }
+
+    /** A connection that was idle when the replica started again has been closed. */
+    private static int statusOf(TestServer replica, String path) throws Exception {
+        try {
+            return replica.get(path).status();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    /** It keeps no log that it need not, and does not scrub. */
+    private TestServer train(String depot) throws StartupException {
+        ReplicaSettings settings = new ReplicaSettings("train", Role.TRAIN, null, List.of(depot), null)
+                .withTuning(SyncTuning.DEFAULT.withScrubRate(0));
+        return new TestServer(new Config(
+                settings,
+                file(""),
+                TestServer.ANY_PORT,
+                null,
+                Duration.ofMillis(10),
+                1L << 30,
+                Config.Security.LOOPBACK_ONLY));
+    }
+
+    private Path file(String name) {
+        return dir.resolve("train").resolve(name);
+    }
+}
