@@ -16,12 +16,16 @@ import tideline.base.disk.DiskFullException;
  */
 final class CommitFile implements AutoCloseable {
     private static final int MOST_PADDING_BYTES = 256 << 10;
+    private static final long SETTLED = -1;
     private static final byte[] NOTHING = {};
 
     private final Disk.File file;
     private final long salt;
     private long end;
     private long paddedEnd;
+
+    /** Where the last commit starts, if it has yet to be written again. */
+    private long unsettledFrom = SETTLED;
 
     interface Replay {
         void commit(long offset, List<byte[]> data, byte[] note);
@@ -84,12 +88,26 @@ final class CommitFile implements AutoCloseable {
             replay.commit(at, data, note);
         });
         requireWhole.run();
-        // After a failed fsync, Linux goes on showing pages that it will never write. Only writing them again makes
-        // the next fsync cover them.
-        file.write(lastCommit[0], file.read(lastCommit[0], (int) (end - lastCommit[0])));
         CommitFile recovered = new CommitFile(file, salt, end);
-        recovered.cutTail();
+        recovered.unsettledFrom = lastCommit[0];
+        try {
+            recovered.settle();
+        } catch (DiskFullException _) {
+            // A file system that copies on writing needs room even for this. Nothing is added until it is done.
+        }
         return recovered;
+    }
+
+    /**
+     * After a failed fsync, Linux goes on showing pages that it will never write. Only writing them again makes the next
+     * fsync cover them.
+     */
+    void settle() {
+        if (unsettledFrom != SETTLED) {
+            file.write(unsettledFrom, file.read(unsettledFrom, (int) (end - unsettledFrom)));
+            cutTail();
+            unsettledFrom = SETTLED;
+        }
     }
 
     long end() {
@@ -102,6 +120,7 @@ final class CommitFile implements AutoCloseable {
      * @throws DiskFullException with the file as it was
      */
     void commit(List<byte[]> data, byte[] note) {
+        settle();
         int size = note.length + LogFrame.HEADER_BYTES;
         for (byte[] payload : data) {
             size += payload.length + LogFrame.HEADER_BYTES;

@@ -134,6 +134,7 @@ final class SegmentAppender implements AutoCloseable {
     private void startSegment(ClockMap installed) {
         // Recovery reads no blocks of sealed segments, so the clocks that they open must be safe elsewhere first.
         lineageFile.save();
+        openFile.settle();
         openFile.trim();
 
         Segment last = open();

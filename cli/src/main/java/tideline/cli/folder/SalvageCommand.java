@@ -18,7 +18,7 @@ import tideline.server.offline.UnplacedWrites;
 @Command(
         name = "salvage",
         description = {
-            "Prints the writes of a damaged log that the replica could not take back by itself.",
+            "Prints the writes of a damaged log or store that the replica could not take back by itself.",
             "That happens when they follow a write that was destroyed before any peer had it. Look them over,"
                     + " give them to 'tideline import', and then delete DIR/salvage while the replica is stopped."
         })

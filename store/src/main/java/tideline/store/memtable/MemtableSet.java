@@ -266,7 +266,9 @@ public final class MemtableSet implements AutoCloseable {
     }
 
     private void flushRuns() {
-        database.prepareForFlush(isTakingBacklog());
+        if (database.prepareForFlush(isTakingBacklog())) {
+            replaceDisk(StoreState::afterRewrite);
+        }
         StoreState start = update(StoreState::startingFlush);
         if (start.flushing().isEmpty()) {
             return;
@@ -301,6 +303,10 @@ public final class MemtableSet implements AutoCloseable {
         beforeIngest.run();
         hasBlobs = hasBlobs || staging.hasBlobs();
         database.ingest(staging, label.toLabel(hasBlobs));
+        replaceDisk(change);
+    }
+
+    private void replaceDisk(BiFunction<StoreState, DiskView, StoreState> change) {
         DiskView before = contents().disk().rows();
         DiskView after = database.diskView();
         update(now -> change.apply(now, after));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileTrees;
 import tideline.store.api.StoreFailedException;
 import tideline.store.row.KeyRange;
@@ -26,41 +27,45 @@ public final class RocksDatabase implements AutoCloseable {
 
     private final StoreHost host;
     private final RocksOptions rocksOptions;
-    private final RocksDB db;
-    private final CompactionTuner compactionTuner;
+    private final Path folder;
     private final Path stagingFolder;
     private final AtomicLong stagedFiles = new AtomicLong();
     private final RefCounted refCounted;
 
-    private RocksDatabase(RocksOptions rocksOptions, RocksDB db, Path stagingFolder, StoreHost host) {
+    /** Null while the disk has had no room for the files that RocksDB makes when it opens. */
+    private volatile @Nullable Writable writable;
+
+    /** Serves reads until then, and afterwards those that began before. */
+    private @Nullable ReadOnly readOnly;
+
+    private record Writable(RocksDB db, CompactionTuner compactionTuner) {}
+
+    private record ReadOnly(RocksDB db, RefCounted shares) {}
+
+    private RocksDatabase(Path folder, StoreHost host) {
         this.host = host;
-        this.rocksOptions = rocksOptions;
-        this.db = db;
-        this.compactionTuner = new CompactionTuner(db, () -> host.freeBytes(stagingFolder));
-        this.stagingFolder = stagingFolder;
+        this.rocksOptions = new RocksOptions();
+        this.folder = folder;
+        this.stagingFolder = folder.resolve("staging");
         this.refCounted = new RefCounted(() -> {
-            db.close();
+            if (writable instanceof Writable open) {
+                open.db().close();
+            }
             rocksOptions.close();
         });
     }
 
+    /** A store that exists opens on a full disk too. It then takes no rows until there is room. */
     public static RocksDatabase open(Path folder, StoreHost host) {
         RocksDB.loadLibrary();
         ManifestCheck.check(folder);
-        Path stagingFolder = folder.resolve("staging");
-        RocksOptions rocksOptions = new RocksOptions();
+        RocksDatabase database = new RocksDatabase(folder, host);
         try {
-            Files.createDirectories(stagingFolder);
-            Files.createDirectories(folder.resolve(CACHE_FOLDER));
-            RocksDatabase database =
-                    new RocksDatabase(rocksOptions, host.open(rocksOptions.options(), folder), stagingFolder, host);
-            StagedFiles.discardAllIn(stagingFolder);
+            database.openSomehow();
             return database;
-        } catch (RocksDBException e) {
-            rocksOptions.close();
-            throw RocksFailures.of(e);
-        } catch (IOException e) {
-            throw RocksFailures.of(e);
+        } catch (RuntimeException failure) {
+            database.close();
+            throw failure;
         }
     }
 
@@ -68,17 +73,12 @@ public final class RocksDatabase implements AutoCloseable {
     public static RocksDatabase openVerified(Path folder, StoreHost host) {
         RocksDB.loadLibrary();
         ManifestCheck.check(folder);
-        RocksOptions rocksOptions = new RocksOptions();
-        RocksDB db = null;
+        RocksDatabase database = new RocksDatabase(folder, host);
         try {
-            db = RocksDB.openReadOnly(rocksOptions.options().setCreateIfMissing(false), folder.toString());
-            db.verifyChecksum();
-            return new RocksDatabase(rocksOptions, db, folder.resolve("staging"), host);
+            database.openReadOnly().verifyChecksum();
+            return database;
         } catch (RocksDBException e) {
-            if (db != null) {
-                db.close();
-            }
-            rocksOptions.close();
+            database.close();
             throw RocksFailures.of(e);
         }
     }
@@ -107,10 +107,14 @@ public final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    /** The rows as they are now. */
+    /** The rows as they are now. Not beside {@link #ingest}. */
     public DiskView diskView() {
+        if (readOnly instanceof ReadOnly(RocksDB db, RefCounted shares)) {
+            shares.retain();
+            return new DiskView(db, shares);
+        }
         refCounted.retain();
-        return new DiskView(db, refCounted);
+        return new DiskView(requireWritable().db(), refCounted);
     }
 
     public StagedFiles stage() {
@@ -123,20 +127,38 @@ public final class RocksDatabase implements AutoCloseable {
                 refCounted);
     }
 
-    /** Lets compaction keep up with a flush that is to come. For one thread at a time. */
-    public void prepareForFlush(boolean isBacklog) {
-        compactionTuner.use(isBacklog ? CompactionTuner.Threshold.BACKLOG : CompactionTuner.Threshold.STEADY);
-        compactionTuner.awaitRoom();
+    /**
+     * Lets compaction keep up with a flush that is to come. For one thread at a time.
+     *
+     * @return whether it has only now found room to open for writing, so that earlier views should be let go
+     */
+    public boolean prepareForFlush(boolean isBacklog) {
+        if (writable instanceof Writable(var _, CompactionTuner tuner)) {
+            tuner.use(isBacklog ? CompactionTuner.Threshold.BACKLOG : CompactionTuner.Threshold.STEADY);
+            tuner.awaitRoom();
+            return false;
+        }
+        try {
+            // Even with nothing to flush, since only a compaction may be able to make more room.
+            openWritable();
+            return true;
+        } catch (DiskFullException _) {
+            // Each try sets RocksDB's own log aside, and only one that succeeds clears those away.
+            FileTrees.children(folder).stream()
+                    .filter(file -> file.getFileName().toString().startsWith("LOG.old."))
+                    .forEach(FileTrees::delete);
+            return false;
+        }
     }
 
     /** Says that the last ingest was a snapshot, whose files no flush is to wait for. For one thread at a time. */
     public void noteInstall() {
-        compactionTuner.noteInstall();
+        requireWritable().compactionTuner().noteInstall();
     }
 
     /** Does the compaction that is due, and from now on may use every core for it. Not beside {@link #prepareForFlush}. */
     public void finishCompaction() {
-        compactionTuner.finish();
+        requireWritable().compactionTuner().finish();
     }
 
     /** Merges in the staged rows and replaces the label, durably and at one instant. For one thread at a time. */
@@ -148,7 +170,9 @@ public final class RocksDatabase implements AutoCloseable {
             List<String> files = Stream.concat(labelStaging.files(), staging.files())
                     .map(Path::toString)
                     .toList();
-            db.ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
+            requireWritable()
+                    .db()
+                    .ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
         } catch (RocksDBException e) {
             RuntimeException failure = RocksFailures.of(e);
             throw failure instanceof UncheckedIOException unknownOutcome
@@ -159,12 +183,12 @@ public final class RocksDatabase implements AutoCloseable {
 
     /** To rid the files of all that has been replaced or deleted in a range of keys by now. */
     public RangeCompaction planCompaction(KeyRange range) {
-        return new RangeCompaction(db, range);
+        return new RangeCompaction(requireWritable().db(), range);
     }
 
     /** A range of keys that lies in many small files, if there is one. */
     public Optional<KeyRange> rangeInSmallFiles() {
-        return SmallFiles.worthMerging(db);
+        return Optional.ofNullable(writable).flatMap(open -> SmallFiles.worthMerging(open.db()));
     }
 
     /**
@@ -173,8 +197,10 @@ public final class RocksDatabase implements AutoCloseable {
      */
     public void deleteObsoleteFiles() {
         try {
-            db.disableFileDeletions();
-            db.enableFileDeletions();
+            if (writable instanceof Writable(RocksDB db, var _)) {
+                db.disableFileDeletions();
+                db.enableFileDeletions();
+            }
         } catch (RocksDBException e) {
             throw RocksFailures.of(e);
         }
@@ -183,7 +209,79 @@ public final class RocksDatabase implements AutoCloseable {
     /** The folder is released once every edition and staging is closed too. */
     @Override
     public void close() {
+        retireReadOnly();
         refCounted.release();
+    }
+
+    private void openSomehow() {
+        try {
+            if (Files.isDirectory(stagingFolder)) {
+                StagedFiles.discardAllIn(stagingFolder);
+            }
+            openWritable();
+        } catch (DiskFullException full) {
+            if (!Files.exists(folder.resolve("CURRENT"))) {
+                throw full;
+            }
+            try {
+                openReadOnly();
+            } catch (RocksDBException e) {
+                throw RocksFailures.of(e);
+            }
+        }
+    }
+
+    private void openWritable() {
+        try {
+            Files.createDirectories(stagingFolder);
+            Files.createDirectories(folder.resolve(CACHE_FOLDER));
+            RocksDB db = host.open(rocksOptions.options(), folder);
+            if (readOnly != null) {
+                // Its readers may yet open any table that it knows of.
+                db.disableFileDeletions();
+            }
+            writable = new Writable(db, new CompactionTuner(db, () -> host.freeBytes(stagingFolder)));
+            retireReadOnly();
+        } catch (RocksDBException e) {
+            throw RocksFailures.of(e);
+        } catch (IOException e) {
+            throw RocksFailures.of(e);
+        }
+    }
+
+    private RocksDB openReadOnly() throws RocksDBException {
+        RocksDB db = RocksDB.openReadOnly(rocksOptions.options().setCreateIfMissing(false), folder.toString());
+        refCounted.retain();
+        readOnly = new ReadOnly(db, new RefCounted(() -> {
+            db.close();
+            allowDeletions();
+            refCounted.release();
+        }));
+        return db;
+    }
+
+    private void retireReadOnly() {
+        if (readOnly instanceof ReadOnly(var _, RefCounted shares)) {
+            readOnly = null;
+            shares.release();
+        }
+    }
+
+    private void allowDeletions() {
+        try {
+            if (writable instanceof Writable open) {
+                open.db().enableFileDeletions();
+            }
+        } catch (RocksDBException e) {
+            throw RocksFailures.of(e);
+        }
+    }
+
+    private Writable requireWritable() {
+        if (writable instanceof Writable open) {
+            return open;
+        }
+        throw new DiskFullException("no room to open the store for writing");
     }
 
     private Path newFile() {

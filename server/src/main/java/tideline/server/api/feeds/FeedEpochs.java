@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
@@ -33,19 +34,22 @@ public final class FeedEpochs {
 
     /** Notes a new run. Call it before anything is appended to the log. */
     public static FeedEpochs begin(Path path, long id, long logEnd) throws IOException {
-        try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE)) {
-            ByteBuffer before = readOrBlank(file);
-            ByteBuffer after = ByteBuffer.allocate(FILE_BYTES);
-            if (before.getLong(0) == checksum(before)) {
-                after.put(FIRST + ENTRY_BYTES, before, FIRST, FILE_BYTES - FIRST - ENTRY_BYTES);
-            }
-            after.putLong(FIRST, id).putLong(FIRST + Long.BYTES, logEnd).putLong(0, checksum(after));
+        ByteBuffer before = readOrBlank(path);
+        ByteBuffer after = ByteBuffer.allocate(FILE_BYTES);
+        if (before.getLong(0) == checksum(before)) {
+            after.put(FIRST + ENTRY_BYTES, before, FIRST, FILE_BYTES - FIRST - ENTRY_BYTES);
+        }
+        after.putLong(FIRST, id).putLong(FIRST + Long.BYTES, logEnd).putLong(0, checksum(after));
+        try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
             while (after.hasRemaining()) {
                 file.write(after, after.position());
             }
             file.force(true);
-            return new FeedEpochs(after.clear());
+        } catch (IOException _) {
+            // A replica must start on a full disk. The next run must not believe a list that lacks this one.
+            Files.deleteIfExists(path);
         }
+        return new FeedEpochs(after.clear());
     }
 
     long current() {
@@ -64,12 +68,12 @@ public final class FeedEpochs {
         return false;
     }
 
-    private static ByteBuffer readOrBlank(FileChannel file) {
+    private static ByteBuffer readOrBlank(Path path) {
         ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
-        try {
+        try (FileChannel file = FileChannel.open(path, READ)) {
             file.read(bytes, 0);
         } catch (IOException _) {
-            // As if it were torn. Writing the whole sector again makes a disk replace it.
+            // It is missing or refused. Writing the whole sector again makes a disk replace it.
         }
         return bytes;
     }
