@@ -26,15 +26,16 @@ class ProtocolVersionsTest {
     void theNewestVersionInCommonIsChosen() {
         assertEquals(2, read("02"));
         assertEquals(3, read("8200"));
-        assertEquals(3, read("82808000"), "a later release that speaks 2 to 5");
-        assertEquals(3, read("8300"), "a later release that speaks 3 and 4");
+        assertEquals(4, read("828000"));
+        assertEquals(4, read("82808000"), "a later release that speaks 2 to 5");
+        assertEquals(4, read("8400"), "a later release that speaks 4 and 5");
     }
 
     @Test
     void withNoneInCommonBothRangesAreNamed() {
         assertEquals(
-                "versions 4 to 5 of the protocol cannot link with versions 2 to 3",
-                assertThrows(MalformedException.class, () -> read("8400")).getMessage());
+                "versions 5 to 6 of the protocol cannot link with versions 2 to 4",
+                assertThrows(MalformedException.class, () -> read("8500")).getMessage());
         assertThrows(MalformedException.class, () -> read("01"));
     }
 
