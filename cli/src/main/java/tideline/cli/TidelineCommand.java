@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 import tideline.base.ReleaseVersion;
 import tideline.base.disk.DiskFullException;
+import tideline.cli.data.AcceptLossCommand;
 import tideline.cli.data.BackupCommand;
 import tideline.cli.data.ConflictsCommand;
 import tideline.cli.data.ExportCommand;
@@ -63,6 +64,7 @@ public final class TidelineCommand {
             CertsCommand.class,
             StatusCommand.class,
             FleetCommand.class,
+            AcceptLossCommand.class,
             GetCommand.class,
             WriteCommand.Put.class,
             WriteCommand.Patch.class,

@@ -124,6 +124,18 @@ public final class Tideline implements AutoCloseable {
                 .retired();
     }
 
+    /**
+     * Ends the replica's wait for writes that are gone, and says what it gave up. Needs admin access.
+     *
+     * @param force even if its salvage folder has intact writes that have not been printed
+     */
+    public JsonNode acceptLoss(boolean force) {
+        return Json.read(
+                http.post(Target.of("accept-loss").with("force", force), Wait.NONE, "")
+                        .body(),
+                JsonNode.class);
+    }
+
     @Override
     public void close() {
         http.close();

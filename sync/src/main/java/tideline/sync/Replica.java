@@ -35,11 +35,14 @@ import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
 import tideline.sync.metadata.MetadataSaver;
 import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.metadata.SavedGaps;
+import tideline.sync.metadata.SavedGaps.Doubt;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
@@ -47,6 +50,7 @@ import tideline.sync.retention.Reclaimer;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.snapshot.SnapshotPool;
+import tideline.sync.state.KnownGaps;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.topology.DepotTree;
@@ -92,6 +96,7 @@ public final class Replica {
 
     private final FleetMembership fleet;
     private final KnownDepots depots;
+    private final KnownGaps gaps;
     private final MetadataSaver metadataSaver;
     private final ReplicaStateTracker stateTracker;
     private final LinkManager links;
@@ -125,8 +130,9 @@ public final class Replica {
 
         fleet = new FleetMembership(env, saved);
         salvager = new Salvager(env, committer, applier, confirmations);
-        stateTracker = new ReplicaStateTracker(env, fleet, depots, salvager, saved == null || saved.restoring());
-        metadataSaver = new MetadataSaver(env, saved, this::metadata);
+        gaps = new KnownGaps(env, readable, saved == null ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : saved.gaps());
+        stateTracker = new ReplicaStateTracker(env, gaps, fleet, depots, salvager, saved);
+        metadataSaver = new MetadataSaver(env, saved, this::metadata, gaps::revision);
         reclaimer = new Reclaimer(env);
         scrubber = new Scrubber(env, logMaintenance);
 
@@ -218,6 +224,11 @@ public final class Replica {
         return stateTracker.state();
     }
 
+    /** What keeps it from being current, apart from backlogs that are on their way. From any thread. */
+    public List<Wait> waitingFor() {
+        return stateTracker.waitingFor();
+    }
+
     /** The writes that are both readable and logged. From any thread. */
     public ClockMap readable() {
         return visible.map();
@@ -240,10 +251,11 @@ public final class Replica {
                 env.settings().role(),
                 state(),
                 stateTracker.currentAsOfMillis(),
+                stateTracker.waitingFor(),
                 links.isDepotCutOff(),
                 links.source(),
                 maps().newest().size(),
-                confirmations.unsentWrites(),
+                unsentWrites(),
                 Math.max(0, Stamps.millis(env.counters().highestStampReceived) - wallMillis),
                 committer.isDiskFull(),
                 env.settings().linkVersion(),
@@ -271,12 +283,28 @@ public final class Replica {
     /** Takes a replica that will not come back off every depot's view of the fleet. */
     public Optional<FleetView.Retirement> retire(String name) {
         env.loop().requireCurrent();
-        Optional<FleetView.Retirement> outcome = links.fleetTracker().map(tracker -> tracker.retire(name));
-        // It is not listed if it was retired at another depot.
-        if (outcome.orElse(null) != FleetView.Retirement.STILL_LINKED) {
-            depots.retire(name);
-        }
-        return outcome;
+        return links.retire(name);
+    }
+
+    /**
+     * Ends every wait for writes that the replica knows itself to lack. It deletes nothing.
+     *
+     * @return what was given up, in words; or nothing, if intact writes in salvage have yet to be printed
+     */
+    public Optional<List<String>> acceptLoss(boolean isForced) {
+        env.loop().requireCurrent();
+        return !isForced && salvager.holdsUnprintedWrites() ? Optional.empty() : Optional.of(stateTracker.acceptLoss());
+    }
+
+    /** For when that has been saved, and the state has followed. */
+    public Runnable whenLossAccepted(Runnable then) {
+        long revision = gaps.revision();
+        return waiters.await(
+                () -> metadataSaver.hasSaved(revision) && (!stateTracker.isRestoring() || gaps.needsRestoring()), then);
+    }
+
+    private long unsentWrites() {
+        return confirmations.unsentWrites() + stateTracker.ownWritesInSalvage();
     }
 
     private SessionFactory sessionFactory(CatchUpMethodPolicy methodPolicy) {
@@ -301,13 +329,14 @@ public final class Replica {
 
     private ReplicaMetadata metadata() {
         return new ReplicaMetadata(
-                stateTracker.needsRestoring(),
+                gaps.needsRestoring(),
                 fleet.membership(),
                 fleet.contacts(),
                 confirmations.confirmed(),
                 leases.all(),
                 depots.all(),
-                confirmations.doubted());
+                confirmations.doubted(),
+                gaps.saved());
     }
 
     private void tick() {
@@ -322,7 +351,7 @@ public final class Replica {
             logMaintenance.tick(needsRoom);
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
-            salvager.tick(!stateTracker.awaitsDepot(), wantsRoom() ? links::heldByPeers : List::of);
+            salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::heldByPeers : List::of);
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             scrubber.tick(state(), links);
             settle();
@@ -350,7 +379,8 @@ public final class Replica {
             broadcast.advance();
             links.pumpStreams();
             scrubber.advance(state(), links);
-            if (stateTracker.needsRestoring() != metadataSaver.stillSaysRestoring()) {
+            if (gaps.needsRestoring() != metadataSaver.stillSaysRestoring()
+                    || !metadataSaver.hasSaved(gaps.revision())) {
                 metadataSaver.saveIfDue();
             }
             waiters.wake();
@@ -375,7 +405,7 @@ public final class Replica {
 
         @Override
         public long unsentWrites() {
-            return confirmations.unsentWrites();
+            return Replica.this.unsentWrites();
         }
     }
 }

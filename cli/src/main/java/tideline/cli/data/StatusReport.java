@@ -25,6 +25,7 @@ final class StatusReport {
         lines.add("%s (%s) is %s%s"
                 .formatted(text(status, "name"), text(status, "role"), text(status, "state"), asOf(status)));
         lines.addAll(warnings(status));
+        status.path("waiting_for").forEach(wait -> lines.add(line("held up", text(wait, "message"))));
         if (status.hasNonNull("source")) {
             lines.add(line("writes from", text(status, "source")));
         }

@@ -62,7 +62,11 @@ final class RevocationLists {
     }
 
     boolean contains(X509Certificate certificate) {
-        return entries.contains(new Entry(certificate.getIssuerX500Principal(), certificate.getSerialNumber()));
+        return contains(certificate.getIssuerX500Principal(), certificate.getSerialNumber());
+    }
+
+    boolean contains(X500Principal issuer, BigInteger serial) {
+        return entries.contains(new Entry(issuer, serial));
     }
 
     /** Whether it would add nothing, whoever has signed it. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -57,6 +58,24 @@ public final class RevocationStore implements Revocations {
 
     public boolean isRevoked(X509Certificate certificate) {
         return known.contains(certificate);
+    }
+
+    /** Names a certificate in a few bytes, for whoever must remember it after its link has ended. */
+    public static String labelOf(X509Certificate certificate) {
+        return certificate.getSerialNumber().toString(16) + " "
+                + certificate.getIssuerX500Principal().getName();
+    }
+
+    @Override
+    public boolean isRevoked(String label) {
+        if (label.isEmpty()) {
+            return false;
+        }
+        String[] parts = label.split(" ", 2);
+        return authorities.stream()
+                .map(X509Certificate::getSubjectX500Principal)
+                .filter(issuer -> issuer.getName().equals(parts[1]))
+                .allMatch(issuer -> known.contains(issuer, new BigInteger(parts[0], 16)));
     }
 
     public int certificateCount() {

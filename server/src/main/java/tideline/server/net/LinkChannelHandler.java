@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tideline.server.certs.Credentials;
+import tideline.server.certs.RevocationStore;
 
 /** The socket's side of a link, on the socket's thread: admits the peer, and passes its frames to the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed close needs no more doing
@@ -185,7 +186,8 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void admit(@Nullable String name) {
         admitted = true;
-        loop.execute(() -> connection.admitted(channel, name));
+        String label = certificate == null ? "" : RevocationStore.labelOf(certificate);
+        loop.execute(() -> connection.admitted(channel, name, label));
         observer.admitted();
     }
 

@@ -31,6 +31,7 @@ final class SocketConnection implements Connection {
     private @Nullable Listener listener;
     private @Nullable Channel channel;
     private @Nullable String provenName;
+    private String certificate = "";
     private @Nullable FrameWriter writer;
     private volatile boolean closed;
 
@@ -72,6 +73,11 @@ final class SocketConnection implements Connection {
     @Override
     public @Nullable String provenName() {
         return provenName;
+    }
+
+    @Override
+    public String certificate() {
+        return certificate;
     }
 
     @Override
@@ -125,7 +131,8 @@ final class SocketConnection implements Connection {
     }
 
     /** Nothing is sent before this, so a revoked peer is told nothing. */
-    void admitted(Channel channel, @Nullable String provenName) {
+    void admitted(Channel channel, @Nullable String provenName, String certificate) {
+        this.certificate = certificate;
         this.provenName = provenName;
         var opened = new FrameWriter(channel, memory, this::sent);
         writer = opened;

@@ -83,6 +83,7 @@ function warnings(status) {
     status.scrub.store_damaged && "The store is damaged, and waits for a peer that can refill it.",
     status.scrub.last_divergence && `Some records were found to differ between here and ${status.scrub.last_divergence.peer}.`,
     status.depot_cut_off && "The depot is itself cut off from the other depots.",
+    ...status.waiting_for.filter(({ reason }) => reason !== "depot").map(({ message }) => `Held up: ${message}.`),
     status.security_warning && `It has ${status.security_warning}.`,
     status.network_warning && `Its ${status.network_warning}.`,
     status.stamps_ahead_millis > CLOCK_TOLERANCE_MILLIS &&

@@ -2,6 +2,7 @@ package tideline.simulator.audit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
@@ -21,6 +22,8 @@ public final class PeerClaims {
     /** @param needsStream whether it lapses when the link goes on standby */
     private record Owed(WriteSet writes, long dueMillis, boolean needsStream, boolean vouches) {}
 
+    private final String peerName;
+    private final BooleanSupplier mayHaveLapsed;
     private final Role peerRole;
     private final boolean isTrainsOwnDepot;
 
@@ -36,9 +39,13 @@ public final class PeerClaims {
     private boolean weWantStream;
     private boolean peerWantsStream;
     private boolean peerIsRestoring;
+    private boolean peerIsCutOff;
+    private boolean wasEverSound;
     private boolean vouched;
 
-    PeerClaims(Role ownRole, Role peerRole) {
+    PeerClaims(Role ownRole, String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
+        this.peerName = peerName;
+        this.mayHaveLapsed = mayHaveLapsed;
         isTrainsOwnDepot = ownRole == Role.TRAIN && peerRole == Role.DEPOT;
         this.peerRole = peerRole;
     }
@@ -52,7 +59,7 @@ public final class PeerClaims {
         Message message = tapped.message();
         WriteSet announced = tapped.announced();
         if (message instanceof MapAnnouncement announcement) {
-            boolean vouches = peerRole == Role.DEPOT && !announcement.restoring();
+            boolean vouches = !announcement.restoring();
             owed.add(new Owed(announced, nowMillis + (greeted ? GRACE_MILLIS : 0), false, vouches));
             backlog = greeted ? backlog : announced;
             greeted = true;
@@ -60,6 +67,8 @@ public final class PeerClaims {
             peerWantsStream = heartbeat.status().wantsStream();
             peerIsRestoring = heartbeat.status().state() == ReplicaState.RESTORING;
             lackedByPeer = tapped.lacked();
+            peerIsCutOff = heartbeat.status().cutOff();
+            wasEverSound |= !peerIsRestoring && (!isToDepot() || (!peerIsCutOff && lackedByPeer.isEmpty()));
             owed.add(new Owed(announced, nowMillis + GRACE_MILLIS, true, false));
             lapse();
         }
@@ -89,6 +98,19 @@ public final class PeerClaims {
         return peerRole == Role.DEPOT;
     }
 
+    String peerName() {
+        return peerName;
+    }
+
+    /** Whether what it held at the start of this link may have been lost since. */
+    boolean mayHaveLapsed() {
+        return mayHaveLapsed.getAsBoolean();
+    }
+
+    boolean isPeerCutOff() {
+        return peerIsCutOff;
+    }
+
     boolean streamsFromRestoringDepot() {
         return isToDepot() && peerIsRestoring && isStreaming();
     }
@@ -103,9 +125,9 @@ public final class PeerClaims {
         return isToDepot() && isStreaming() ? lackedByPeer : WriteSet.EMPTY;
     }
 
-    /** Whether the replica has shown all that the peer held at a time when that was a depot, and not restoring. */
+    /** Whether the replica has shown all that the peer held at a time when that was sound. */
     boolean hasVouched() {
-        return vouched;
+        return vouched && wasEverSound;
     }
 
     void crossOff(WriteSet shown) {

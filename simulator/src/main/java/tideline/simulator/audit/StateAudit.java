@@ -1,7 +1,12 @@
 package tideline.simulator.audit;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
@@ -11,19 +16,31 @@ import tideline.sync.model.Role;
 
 /** Fails if one process ever claims a better state than the protocol allows. A worse one only has to end in time. */
 public final class StateAudit {
+    /** @param own this replica's own writes, which it lacked */
+    private record Debt(PeerClaims link, WriteSet backlog, WriteSet own) {}
+
     private final Ledger ledger;
     private final ReplicaSettings settings;
     private final List<PeerClaims> links = new ArrayList<>();
-    private boolean neverRestored;
 
-    public StateAudit(Ledger ledger, ReplicaSettings settings, boolean neverRestored) {
+    /** By the peer's name: what it held as its last link came up, which must be shown whatever becomes of that link. */
+    private final Map<String, Debt> debts = new LinkedHashMap<>();
+
+    private boolean neverRestored;
+    private final Set<String> fellows = new TreeSet<>();
+    private final Set<String> retired;
+
+    /** @param retired the replicas that an operator has so far said to be gone for good */
+    public StateAudit(Ledger ledger, ReplicaSettings settings, boolean neverRestored, Set<String> retired) {
+        this.retired = retired;
+        fellows.addAll(settings.peers());
         this.ledger = ledger;
         this.settings = settings;
-        this.neverRestored = neverRestored;
+        this.neverRestored = neverRestored && !settings.newFleet();
     }
 
-    public PeerClaims listenTo(Role peerRole) {
-        PeerClaims link = new PeerClaims(settings.role(), peerRole);
+    public PeerClaims listenTo(String peerName, Role peerRole, BooleanSupplier mayHaveLapsed) {
+        PeerClaims link = new PeerClaims(settings.role(), peerName, peerRole, mayHaveLapsed);
         // What a neighbour says has no bearing on the state.
         if (settings.role() == Role.DEPOT || peerRole == Role.DEPOT) {
             links.add(link);
@@ -31,7 +48,21 @@ public final class StateAudit {
         return link;
     }
 
-    /** Whether the disk started empty, and has yet to catch up from a depot that is not restoring. */
+    /** @param own this replica's writes that the peer holds, and that it does not */
+    public void onLinkUp(PeerClaims link, WriteSet own) {
+        debts.put(link.peerName(), new Debt(link, link.isToDepot() ? link.backlog() : WriteSet.EMPTY, own));
+        if (link.isToDepot()) {
+            fellows.add(link.peerName());
+        }
+    }
+
+    /** An operator has accepted the loss. */
+    public void excuseAll() {
+        debts.clear();
+        neverRestored = false;
+    }
+
+    /** Whether the disk started empty, and has yet to catch up from a replica that is sound. */
     public boolean neverRestored() {
         return neverRestored;
     }
@@ -56,7 +87,7 @@ public final class StateAudit {
                 neverRestored = !link.hasVouched();
             }
             if (link.isUp(nowMillis)) {
-                linkedToDepot |= link.isToDepot();
+                linkedToDepot |= link.isToDepot() && (settings.role() == Role.DEPOT || !link.isPeerCutOff());
                 if (state == ReplicaState.CURRENT) {
                     checkCurrent(link, shown, nowMillis);
                 }
@@ -64,12 +95,28 @@ public final class StateAudit {
         }
         links.removeIf(PeerClaims::hasEnded);
         if (state == ReplicaState.CURRENT || state == ReplicaState.CATCHING_UP) {
-            Violation.unless(linkedToDepot || settings.peers().isEmpty(), "it says %s with no depot in reach", state);
+            boolean isAlone = retired.containsAll(fellows);
+            Violation.unless(linkedToDepot || isAlone, "it says %s while it is cut off from the depots", state);
         }
-        // A depot may also leave it in a new fleet, which no one process can judge. The scripted tests cover that.
-        if (neverRestored && settings.role() == Role.TRAIN) {
+        if (state != ReplicaState.RESTORING) {
+            checkDebts(state, shown);
+        }
+        if (neverRestored) {
             Violation.unless(state == ReplicaState.RESTORING, "it says %s, but has not been restored", state);
         }
+    }
+
+    private void checkDebts(ReplicaState state, WriteSet shown) {
+        debts.values()
+                .removeIf(debt -> (shown.containsAll(debt.backlog()) && shown.containsAll(debt.own()))
+                        || debt.link().mayHaveLapsed()
+                        || retired.contains(debt.link().peerName()));
+        debts.forEach((peer, debt) -> {
+            ledger.requireWithin(debt.own(), shown, "it is not restoring, but lacks own writes that " + peer + " has");
+            if (state == ReplicaState.CURRENT) {
+                ledger.requireWithin(debt.backlog(), shown, "it says current, but lacks the backlog of " + peer);
+            }
+        });
     }
 
     private void checkCurrent(PeerClaims link, WriteSet shown, long nowMillis) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.world.Fleet;
+import tideline.simulator.world.Operator;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Message;
 
@@ -27,11 +28,15 @@ final class FaultsUnderLoad {
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
-        String lagging = recoverUnderLoad();
-        if (nemesis.mayDestroyData()) {
-            fleet.converge();
-        } else {
-            fleet.convergeWithNothingLost();
+        fleet.endFaults();
+        // Where no disk has lost anything, no replica may need an operator.
+        BooleanSupplier help = nemesis.mayDestroyData() ? new Operator(fleet)::stepInIfNeeded : () -> false;
+        // Promise 4 speaks of writes that stop, and then no new write can shake a stuck stream loose.
+        String lagging = random.nextInt(3) == 0 ? null : recoverUnderLoad(help);
+        fleet.endFaults();
+        fleet.convergence().require(help);
+        if (!nemesis.mayDestroyData()) {
+            fleet.convergence().requireNothingLost();
         }
         fleet.convergence().requireRest();
         // Last, so that a run which was only slow has still been held to every promise.
@@ -66,10 +71,15 @@ final class FaultsUnderLoad {
      *
      * @return the fleet as it then was, if it did not recover
      */
-    private @Nullable String recoverUnderLoad() {
+    private @Nullable String recoverUnderLoad(BooleanSupplier help) {
         LogOverflowWatch overflows = new LogOverflowWatch(fleet);
-        fleet.endFaults();
-        load(fleet.nowMillis() + 60_000, fleet.convergence()::allSayCurrent);
+        boolean[] wasHelped = {true};
+        while (wasHelped[0]) {
+            wasHelped[0] = false;
+            load(
+                    fleet.nowMillis() + 60_000,
+                    () -> fleet.convergence().allSayCurrent() || (wasHelped[0] = help.getAsBoolean()));
+        }
         return overflows.explainAllLag() ? null : fleet.toString();
     }
 

@@ -38,7 +38,7 @@ final class RandomRun {
     /** Many trains, which all prefer the same depot, whose own link is narrow while the faults last. */
     private final boolean isCrowded;
 
-    /** Halfway through an upgrade: some replicas speak only the oldest version of the protocol. */
+    /** Halfway through an upgrade: some replicas speak only an older version of the protocol. */
     private final boolean isMixed;
 
     /** Never in a mixed fleet, where an old replica that falls below the reclaimed map is rightly served no more. */
@@ -65,6 +65,8 @@ final class RandomRun {
 
     private void run() {
         buildFleet();
+        fleet.foundAt(fleet.at("depot-1"));
+        fleet.auditFreshness();
         if (isCrowded) {
             beginWithAStorm();
         } else if (random.nextInt(6) == 0) {
@@ -177,13 +179,13 @@ final class RandomRun {
         return neighbours;
     }
 
-    /** Returns whether it is of the oldest release. */
+    /** Returns whether it is of an older release. */
     private boolean chooseNextMachine() {
         fleet.limitLogs(anyLimits());
         fleet.reclaimAfter(reclaims ? oneOf(0, 2_000, 2_000, 10_000, 10_000) : ReplicaSettings.NEVER);
         fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
         boolean isOld = isMixed && random.nextBoolean();
-        fleet.speak(isOld ? ProtocolVersions.OLDEST : ProtocolVersions.NEWEST);
+        fleet.speak(isOld ? random.nextInt(ProtocolVersions.OLDEST, ProtocolVersions.NEWEST) : ProtocolVersions.NEWEST);
         return isOld;
     }
 

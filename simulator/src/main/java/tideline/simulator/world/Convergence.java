@@ -3,6 +3,7 @@ package tideline.simulator.world;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import tideline.record.Merged;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
@@ -19,9 +20,15 @@ public record Convergence(Fleet fleet) {
      * know that it is current.
      */
     public void require() {
+        require(() -> false);
+    }
+
+    /** @param hasHelped asked all the while, and the minute begins again if an operator has had to step in */
+    public void require(BooleanSupplier hasHelped) {
         long deadline = fleet.nowMillis() + PROMISED.toMillis();
         for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
             Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
+            deadline = hasHelped.getAsBoolean() ? fleet.nowMillis() + PROMISED.toMillis() : deadline;
             fleet.runFor(Duration.ofMillis(250));
         }
         WriteSet all = survivingWrites();
@@ -34,7 +41,7 @@ public record Convergence(Fleet fleet) {
         fleet.clients().requireNoneRefused(all);
     }
 
-    void requireNothingLost() {
+    public void requireNothingLost() {
         fleet.ledger().requireWithin(fleet.clients().saved(), survivingWrites(), "acknowledged writes are lost");
     }
 

@@ -20,7 +20,6 @@ import tideline.simulator.time.VirtualLoop;
 import tideline.sync.Replica;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Host;
-import tideline.sync.host.Revocations;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ReplicaEvent;
 import tideline.testkit.MemoryDisk;
@@ -50,7 +49,7 @@ public final class SimulatedProcess {
             case StoreImage.InMemory(var flushed) -> inMemory(flushed);
             case StoreImage.InFolder(var folder) -> new ShippedStore(folder, fleet, machine, loop, lineage);
         };
-        stateAudit = new StateAudit(fleet.ledger(), machine.settings(), atStart.neverRestored());
+        stateAudit = new StateAudit(fleet.ledger(), machine.settings(), atStart.neverRestored(), fleet.retired());
     }
 
     /** False if the store cannot be used with this log. */
@@ -65,7 +64,7 @@ public final class SimulatedProcess {
                 loop,
                 machine,
                 this::dial,
-                Revocations.NONE,
+                fleet.revocations(),
                 new SplittableRandom(fleet.random().nextLong()),
                 this::note);
         List<SalvagedLog> salvage =

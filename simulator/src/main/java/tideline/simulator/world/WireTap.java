@@ -1,6 +1,7 @@
 package tideline.simulator.world;
 
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
@@ -48,7 +49,7 @@ final class WireTap {
         this.name = machine.settings().name();
         this.process = process;
         this.peerName = peer.settings().name();
-        this.claims = process.stateAudit().listenTo(peer.settings().role());
+        this.claims = process.stateAudit().listenTo(peerName, peer.settings().role(), mayHaveLapsed(fleet, peer));
     }
 
     TappedMessage sent(byte[] frame) {
@@ -87,10 +88,21 @@ final class WireTap {
             requesterHolds = tapped.announced();
         }
         claims.heard(tapped, nowMillis);
+        if (tapped.message() instanceof Message.CommonHeads) {
+            process.stateAudit()
+                    .onLinkUp(claims, ledger.writtenBy(name, tapped.announced()).minus(process.held()));
+        }
     }
 
     void closed() {
         claims.end();
+    }
+
+    /** From now on, whether this run of the peer may have been rightly reported as back without its writes. */
+    private static BooleanSupplier mayHaveLapsed(Fleet fleet, Machine peer) {
+        SimulatedProcess run = peer.isUp() ? peer.process() : null;
+        int disksLost = fleet.disksLost();
+        return () -> run == null || fleet.hasClones() || (run.hasEnded() && fleet.disksLost() > disksLost);
     }
 
     private void checkVerdict(Verdict verdict) {

@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.Objects;
 import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.Clock;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.FleetView.Retirement;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.FleetNews;
@@ -98,10 +100,40 @@ public final class FleetTracker {
         return roster.view();
     }
 
-    /** Takes a replica off every depot's list, until it links again. */
-    public Retirement retire(String name) {
+    public boolean isRetired(String name) {
+        return roster.isRetired(name);
+    }
+
+    /** This depot, and those that a chain of reported links leads to. */
+    public List<String> depotsInReach() {
+        return table.all().stream()
+                .filter(table::isLive)
+                .map(DepotReport::depot)
+                .toList();
+    }
+
+    /** Whether a depot of this name is in reach, and is not this run of it. */
+    public boolean isReplaced(String name, long instance) {
+        List<DepotReport> runs = table.all().stream()
+                .filter(report -> table.isLive(report) && report.depot().equals(name))
+                .toList();
+        return !runs.isEmpty() && runs.stream().noneMatch(report -> report.instance() == instance);
+    }
+
+    /**
+     * Takes a replica off every depot's list, until it links again.
+     *
+     * @param isAwaited whether somebody here is waiting for it, which a depot on a new disk may do without having met it
+     */
+    public Retirement retire(String name, boolean isAwaited) {
         if (!(roster.latestOf(name) instanceof Roster.Entry entry)) {
-            return Retirement.NOT_LISTED;
+            if (!isAwaited || !Clock.isWriterName(name)) {
+                return Retirement.NOT_LISTED;
+            }
+            var build = new Sighting.Build(Role.DEPOT, 0, ProtocolVersions.OLDEST, null);
+            own.put(new Sighting(
+                    name, RETIRED, env.nowMillis(), build, LinkObserver.progress(ReplicaState.OFFLINE, 0, 0, null)));
+            return Retirement.RETIRED;
         }
         if (entry.isLinked()) {
             return Retirement.STILL_LINKED;

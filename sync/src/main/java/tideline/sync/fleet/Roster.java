@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Environment;
 import tideline.sync.model.FleetView;
@@ -56,6 +57,16 @@ final class Roster {
     @Nullable
     Entry latestOf(String name) {
         return entries().get(name);
+    }
+
+    /** Without working out the whole list, since it is asked often. */
+    boolean isRetired(String name) {
+        return table.all().stream()
+                .flatMap(report -> Stream.ofNullable(report.sightingOf(name))
+                        .map(each -> new Entry(each, report, table.isLive(report))))
+                .max(WORTH)
+                .filter(entry -> entry.sighting().presence() == Sighting.Presence.RETIRED)
+                .isPresent();
     }
 
     FleetView view() {

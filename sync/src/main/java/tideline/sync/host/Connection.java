@@ -24,6 +24,11 @@ public interface Connection {
     @Nullable
     String provenName();
 
+    /** Names that certificate to {@link Revocations#isRevoked}. Empty on a link without TLS. */
+    default String certificate() {
+        return "";
+    }
+
     /** What has arrived of the frame that is under way, or that was when the connection ended. Often empty. */
     byte[] partialFrame();
 

@@ -30,6 +30,11 @@ public interface Revocations {
 
     List<byte[]> lists();
 
+    /** Whether a {@link Connection#certificate} that was once let in has been revoked, or its authority removed. */
+    default boolean isRevoked(String certificate) {
+        return false;
+    }
+
     /** Adds those that the fleet's authority has signed, and ignores the rest. Returns whether more is now revoked. Blocks. */
     boolean merge(String peer, List<byte[]> lists);
 }

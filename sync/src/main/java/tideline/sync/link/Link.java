@@ -8,6 +8,7 @@ import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
+import tideline.sync.metadata.Claim;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
@@ -41,7 +42,8 @@ public final class Link implements Connection.Listener, Peer {
 
     /** Whoever keeps all of a replica's links. */
     public interface Owner {
-        boolean isRestoring();
+        /** See {@link tideline.sync.wire.Message.MapAnnouncement#restoring}. */
+        boolean withholdsWord();
 
         /** Whether this name has answered at one of the addresses that the operator gave. */
         boolean isNamedPeer(String name);
@@ -129,7 +131,7 @@ public final class Link implements Connection.Listener, Peer {
                 this,
                 codec,
                 membership,
-                owner::isRestoring,
+                owner::withholdsWord,
                 address == null ? () -> owner.makeRoomFor(this) : null);
         openedMillis = env.nowMillis();
         heardMillis = openedMillis;
@@ -157,6 +159,11 @@ public final class Link implements Connection.Listener, Peer {
     /** See {@link Hello#instance}. */
     public long instance() {
         return Objects.requireNonNull(hello()).instance();
+    }
+
+    /** Who it is, for what must be remembered of it after the link has ended. */
+    public Claim.Holder holder() {
+        return new Claim.Holder(name(), instance(), connection.certificate());
     }
 
     /** The version of the peer's release, if it has said. It tells only depots. */

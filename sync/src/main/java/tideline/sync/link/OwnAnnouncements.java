@@ -3,17 +3,23 @@ package tideline.sync.link;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaState;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.MapAtHeartbeat;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Peer;
 import tideline.sync.wire.UpstreamLag;
 
 /** The heartbeats and maps that go down one link, and what they last said. {@link PeerAnnouncements} is the other way. */
 public final class OwnAnnouncements {
+    /** A map costs a byte or two for each writer, so a train that is late is not sent one with every heartbeat. */
+    private static final long LATE_MAP_INTERVAL_MILLIS = 2_000;
+
     private final Environment env;
     private final Peer peer;
     private final PeerAnnouncements heard;
@@ -28,6 +34,14 @@ public final class OwnAnnouncements {
     private long position = -1;
 
     private long positionBeforeMap = -1;
+
+    /** What that position stood for, unless the last map says the same. */
+    private @Nullable ClockMap mapAtHeartbeat;
+
+    private long nextLateMapMillis = Long.MIN_VALUE;
+
+    /** Whether this is a depot that is offline, or behind a linked depot other than the peer. */
+    private boolean isUnsound;
 
     /** @param map as it was in the handshake */
     OwnAnnouncements(
@@ -44,6 +58,7 @@ public final class OwnAnnouncements {
         this.outbound = outbound;
         this.isRestoring = isRestoring;
         mapMillis = env.nowMillis();
+        isUnsound = env.isDepot() && map.restoring();
     }
 
     public long mapMillis() {
@@ -56,11 +71,37 @@ public final class OwnAnnouncements {
     }
 
     public void sendMap(boolean urgent) {
-        map = new MapAnnouncement(env.newest(), isRestoring.getAsBoolean(), urgent, peerNeedsSnapshot());
+        map = new MapAnnouncement(env.newest(), !isOwedNothing(), urgent, peerNeedsSnapshot());
         mapMillis = env.nowMillis();
         positionBeforeMap = position;
         peer.send(map);
         outbound.noteMapSent();
+    }
+
+    /** Whether the peer may take this replica's word for it that there is no more to restore. */
+    public boolean isOwedNothing() {
+        return !isRestoring.getAsBoolean() && !isUnsound;
+    }
+
+    /** A peer that is restoring is given that word as soon as it is true, with a map that has what was caught up on. */
+    void noteSoundness(boolean isSound) {
+        isUnsound = !isSound;
+        boolean isWanted = heard.status() instanceof PeerStatus theirs && theirs.state() == ReplicaState.RESTORING;
+        if (isWanted && map.restoring() && isOwedNothing()) {
+            sendMap(true);
+        }
+    }
+
+    /** Positions mean nothing once their link has ended, so a train that has missed one is told what it stood for. */
+    void nameLatePosition() {
+        if (mapAtHeartbeat != null
+                && env.nowMillis() >= nextLateMapMillis
+                && env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS
+                && !outbound.isConfirmedThrough(position)
+                && peer.canTake(MapAtHeartbeat.class)) {
+            nextLateMapMillis = env.nowMillis() + LATE_MAP_INTERVAL_MILLIS;
+            peer.send(new MapAtHeartbeat(mapAtHeartbeat));
+        }
     }
 
     MapAnnouncement map() {
@@ -86,6 +127,7 @@ public final class OwnAnnouncements {
         peer.send(
                 new Heartbeat(heartbeatMillis, heard.echoMillis(), env.loop().wallMillis(), logEnd, unsentWrites, now));
         outbound.announce(logEnd);
+        mapAtHeartbeat = env.newest().equals(map.newest()) ? null : env.newest();
         position = logEnd;
     }
 
@@ -96,6 +138,7 @@ public final class OwnAnnouncements {
     /** A lag's witness changes all the time, and is worth no heartbeat of its own. */
     private static boolean isNews(PeerStatus before, PeerStatus now) {
         return before.state() != now.state()
+                || before.cutOff() != now.cutOff()
                 || before.wantsStream() != now.wantsStream()
                 || before.newFleetRadius() != now.newFleetRadius()
                 || !hopsOf(before).equals(hopsOf(now));

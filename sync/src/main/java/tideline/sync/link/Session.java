@@ -1,6 +1,7 @@
 package tideline.sync.link;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
@@ -11,22 +12,31 @@ import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
+import tideline.sync.metadata.Claim;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.retention.Reclaimer;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.state.Surroundings;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.Message.Arrived;
+import tideline.sync.wire.Message.Awaiting;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
+import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.FleetNews;
+import tideline.sync.wire.Message.GapNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.LetOff;
 import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.MapAtHeartbeat;
 import tideline.sync.wire.Message.MembershipUpdate;
+import tideline.sync.wire.Message.Overdue;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Queued;
@@ -44,7 +54,7 @@ import tideline.sync.wire.Peer;
 import tideline.sync.wire.UpstreamLag;
 
 /** A link that is up: a stream each way if either end wants them, and the heartbeats and maps that go beside them. */
-public final class Session implements Link.Handler, Inbound.Listener, ReplicaStateTracker.LinkedPeer {
+public final class Session implements Link.Handler, Inbound.Listener, Surroundings.LinkedPeer {
     /** Decides what needs a view of all the links. */
     public interface Owner {
         boolean isRestoring();
@@ -58,8 +68,22 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
 
         void onFleetNews(Session from, FleetNews news);
 
+        void onFellows(Session from, Fellows fellows);
+
+        void onLetOff(Session from, LetOff letOff);
+
         /** See {@link Inbound.Listener#settlesForSnapshot}. */
         boolean settlesForSnapshotFrom(Session offering, long offeredMillis);
+    }
+
+    /**
+     * What a depot tells one peer that it lacks.
+     *
+     * @param absentDepots those that the lags are for, if none of them is linked
+     * @param isSound whether it is neither offline, nor behind a linked depot other than that peer
+     */
+    public record Lags(List<UpstreamLag> list, List<String> absentDepots, boolean isSound) {
+        public static final Lags NONE = new Lags(List.of(), List.of(), true);
     }
 
     private final Environment env;
@@ -74,11 +98,14 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     private final Outbound outbound;
     private final ReclaimExchange reclaiming;
     private final NeighbourExchange neighbouring;
+    private final GapExchange gaps;
     private final WriteTally tally = new WriteTally();
     private final @Nullable OutdatedPeer outdatedPeer;
 
     /** Whether this end wants the streams. */
     private boolean wanted;
+
+    private boolean superseded;
 
     /** The count of {@link Confirmations#reopenings} when the peer's map was last held against them. */
     private long reopeningsSeen;
@@ -107,6 +134,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
         neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
         told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
+        gaps = new GapExchange(env, link, told);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
         }
@@ -136,6 +164,33 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
 
     public NeighbourExchange neighbouring() {
         return neighbouring;
+    }
+
+    public GapExchange gaps() {
+        return gaps;
+    }
+
+    @Override
+    public Claim.Holder holder() {
+        return link.holder();
+    }
+
+    @Override
+    public boolean isSuperseded() {
+        return superseded;
+    }
+
+    /** Whether there is a later link to the same name. */
+    public void supersede(boolean isSuperseded) {
+        superseded = isSuperseded;
+    }
+
+    /** An older train names none, but its membership has a hash for each, and for each of their former settings. */
+    @Override
+    public boolean mayKnowMoreDepotsThan(int count) {
+        return link.canTake(Fellows.class)
+                ? !gaps.hasNamedFellows()
+                : Objects.requireNonNull(link.hello()).membership().depots().size() > count;
     }
 
     public WriteTally tally() {
@@ -190,7 +245,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
                 owner.onInvitedElsewhere(this);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
-            case ReclaimedMap _, Comparison _
+            case ReclaimedMap _, Comparison _, GapNews _
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
             case TreePlace place -> neighbouring.on(place);
             case HeldByDepots held -> neighbouring.on(held);
@@ -211,6 +266,7 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
                 heard.on(heartbeat, streams || isOwnDepot());
                 owner.reconsider();
             }
+            case GapNews news -> on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
             case Revoked revoked -> revocations.on(revoked);
             case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
@@ -256,7 +312,10 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     public void pump() {
         if (reopeningsSeen != confirmations.reopenings()) {
             reopeningsSeen = confirmations.reopenings();
-            confirmations.confirm(link, heldByPeer());
+            // Such a link is to a run that has probably ended, and whose disk may have gone with it.
+            if (!superseded) {
+                confirmations.confirm(link, heldByPeer());
+            }
         }
         revocations.pump();
         inbound.pump(isStreaming());
@@ -269,12 +328,16 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     }
 
     /** Sends a heartbeat if one is due, or if there is news that cannot wait for that. */
-    public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root, List<UpstreamLag> lags) {
+    public void sendHeartbeatIfDue(ReplicaStateTracker.Report report, int root, Lags lags) {
         link.tellMembership();
         PeerStatus status =
-                new PeerStatus(report.state(), report.cutOff(), wanted, lags, report.newFleetRadius(), root);
+                new PeerStatus(report.state(), report.cutOff(), wanted, lags.list(), report.newFleetRadius(), root);
 
-        if (told.isHeartbeatDue(status)) {
+        told.noteSoundness(lags.isSound());
+        if (gaps.tellAbsent(lags.absentDepots()) || told.isHeartbeatDue(status)) {
+            if (env.isDepot() && !isDepot() && isStreaming()) {
+                told.nameLatePosition();
+            }
             told.sendHeartbeat(status, confirmations.unsentWrites());
         }
         if (isFollower()) {
@@ -348,6 +411,21 @@ public final class Session implements Link.Handler, Inbound.Listener, ReplicaSta
     @Override
     public boolean settlesForSnapshot(long offeredMillis) {
         return owner.settlesForSnapshotFrom(this, offeredMillis);
+    }
+
+    private void on(GapNews news) {
+        switch (news) {
+            case MapAtHeartbeat named -> heard.on(named);
+            case Overdue overdue -> heard.on(overdue);
+            case AbsentDepots absent -> heard.on(absent);
+            case Awaiting awaiting -> gaps.on(awaiting);
+            case LetOff letOff -> owner.onLetOff(this, letOff);
+            case Fellows fellows -> {
+                gaps.onFellows();
+                owner.onFellows(this, fellows);
+            }
+        }
+        owner.reconsider();
     }
 
     private long missingWrites() {

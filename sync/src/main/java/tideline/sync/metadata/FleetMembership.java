@@ -49,6 +49,15 @@ public final class FleetMembership {
         return List.copyOf(contacts);
     }
 
+    /** The name of the depot that last answered at an address, or else that address. */
+    public String nameAt(String address) {
+        return contacts.stream()
+                .filter(contact -> contact.address().equals(address))
+                .map(Contact::name)
+                .findFirst()
+                .orElse(address);
+    }
+
     /** This depot has left restoring with nobody to catch up from. */
     public void found() {
         membership = membership.atLeast(Stage.FOUNDED);

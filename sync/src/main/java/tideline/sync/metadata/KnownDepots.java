@@ -1,86 +1,123 @@
 package tideline.sync.metadata;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.ReplicaMetadata.KnownDepot;
+import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Resume;
 
 /**
- * The other depots that a depot has lately been linked to, whoever dialled. They are saved in the {@link ReplicaMetadata}, since a
- * depot that restarts during a partition must still know whom it is missing. One is forgotten once this replica has
- * gone without it for the log's retention. That is counted in running time, over all restarts, which no wrong wall clock
- * can shorten.
+ * The other depots that this replica knows of. They are saved in the {@link ReplicaMetadata}, since a depot that restarts
+ * during a partition must still know whom it is missing.
+ *
+ * <p>A depot's <em>fellows</em> are those that it has been linked to, whoever dialled. One stays a fellow until it is
+ * retired or revoked, but is no longer expected back once this replica has gone without it for the log's retention. That
+ * is counted in running time, over all restarts, which no wrong wall clock can shorten.
+ *
+ * <p>Others are known by hearsay: a train has them from its depot, and passes them on to a depot that has lost its disk.
  */
 public final class KnownDepots {
     /** An absence is saved in so many steps of the retention, and a restart loses less than one. */
     private static final int STEPS = 32;
 
-    private record Sighting(int version, long atMillis, boolean isLinked) {}
+    /** In place of the version of a link. */
+    private static final int HEARSAY = 0;
+
+    /** @param certificate its own, or that of whoever told of it */
+    private record Sighting(int version, long atMillis, boolean isLinked, String certificate) {
+        boolean isFellow() {
+            return version != HEARSAY;
+        }
+    }
 
     private final Environment env;
     private final SortedMap<String, Sighting> byName = new TreeMap<>();
 
-    /** By this run. They are no longer waited for, but may only be beyond a long partition. */
-    private final Set<String> forgotten = new HashSet<>();
-
     public KnownDepots(Environment env, List<KnownDepot> saved) {
         this.env = env;
         for (KnownDepot depot : saved) {
-            byName.put(depot.name(), new Sighting(depot.version(), env.nowMillis() - depot.absentMillis(), false));
+            long atMillis = env.nowMillis() - depot.absentMillis();
+            put(depot.name(), new Sighting(depot.version(), atMillis, false, depot.certificate()));
         }
     }
 
     /** Called as a link comes up, and as it ends. */
-    public void note(String name, int version, boolean isLinked) {
-        forgotten.remove(name);
-        byName.put(name, new Sighting(version, env.nowMillis(), isLinked));
+    public void note(Claim.Holder depot, int version, boolean isLinked) {
+        put(depot.name(), new Sighting(version, env.nowMillis(), isLinked, depot.certificate()));
     }
 
-    public void forgetLongAbsent() {
-        long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();
-        byName.forEach((name, depot) -> {
-            if (!depot.isLinked() && depot.atMillis() <= sinceMillis) {
-                forgotten.add(name);
-            }
-        });
-        byName.keySet().removeAll(forgotten);
+    public void hearOf(List<String> names, Claim.Holder teller) {
+        names.stream()
+                .filter(name -> !byName.containsKey(name))
+                .forEach(name -> put(name, new Sighting(HEARSAY, env.nowMillis(), false, teller.certificate())));
     }
 
-    /** An operator has said that it is gone for good. */
-    public void retire(String name) {
-        byName.remove(name);
-        forgotten.remove(name);
+    public void forgetHearsay() {
+        byName.values().removeIf(depot -> !depot.isFellow());
+    }
+
+    /** Forgets those that are gone for good. */
+    public void review(Predicate<String> isRetired) {
+        byName.entrySet()
+                .removeIf(depot -> !depot.getValue().isLinked()
+                        && (isRetired.test(depot.getKey())
+                                || env.host()
+                                        .revocations()
+                                        .isRevoked(depot.getValue().certificate())));
+    }
+
+    public List<String> names() {
+        return List.copyOf(byName.keySet());
+    }
+
+    public boolean hasFellows() {
+        return byName.values().stream().anyMatch(Sighting::isFellow);
     }
 
     public boolean isAnyAbsent() {
-        return byName.values().stream().anyMatch(depot -> !depot.isLinked());
-    }
-
-    /** False if this run has known none. Having forgotten them all does not make it so. */
-    public boolean areAllAbsent() {
-        return !(forgotten.isEmpty() && byName.isEmpty())
-                && byName.values().stream().noneMatch(Sighting::isLinked);
+        return expected().anyMatch(depot -> !depot.isLinked());
     }
 
     /** An older one would take a snapshot from a train that had a compacted transfer, and force one on its own trains. */
     public boolean allKnowOfCompacting() {
-        return byName.values().stream().allMatch(depot -> depot.version() >= Message.firstVersionWith(Resume.class));
+        return expected().allMatch(depot -> depot.version() >= Message.firstVersionWith(Resume.class));
     }
 
     public List<KnownDepot> all() {
         return byName.entrySet().stream()
-                .map(depot ->
-                        new KnownDepot(depot.getKey(), depot.getValue().version(), roughAbsence(depot.getValue())))
+                .map(entry -> describe(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
-    private long roughAbsence(Sighting depot) {
-        long stepMillis = Math.max(1, env.log().limits().retentionMillis() / STEPS);
-        return depot.isLinked() ? 0 : (env.nowMillis() - depot.atMillis()) / stepMillis * stepMillis;
+    /** A folder that was seeded from a fellow's backup lists this depot itself. */
+    private void put(String name, Sighting depot) {
+        if (!name.equals(env.name()) && (byName.size() < Membership.MOST_DEPOTS - 1 || byName.containsKey(name))) {
+            byName.put(name, depot);
+        }
+    }
+
+    private Stream<Sighting> expected() {
+        return byName.values().stream().filter(depot -> depot.isFellow() && absentMillis(depot) < retentionMillis());
+    }
+
+    private KnownDepot describe(String name, Sighting depot) {
+        long stepMillis = Math.max(1, retentionMillis() / STEPS);
+        long absentMillis = absentMillis(depot);
+        long roughMillis =
+                absentMillis < retentionMillis() ? absentMillis / stepMillis * stepMillis : retentionMillis();
+        return new KnownDepot(name, depot.version(), roughMillis, depot.certificate());
+    }
+
+    private long absentMillis(Sighting depot) {
+        return depot.isLinked() || !depot.isFellow() ? 0 : env.nowMillis() - depot.atMillis();
+    }
+
+    private long retentionMillis() {
+        return env.log().limits().retentionMillis();
     }
 }

@@ -1,5 +1,6 @@
 package tideline.sync.metadata;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -14,13 +15,21 @@ public final class MetadataSaver {
 
     private final Environment env;
     private final Supplier<ReplicaMetadata> current;
+    private final LongSupplier revision;
     private @Nullable ReplicaMetadata saved;
+    private long savedRevision;
     private ClockMap lastConfirmed = ClockMap.EMPTY;
     private long triedMillis;
     private boolean saving;
     private boolean failed;
 
-    public MetadataSaver(Environment env, @Nullable ReplicaMetadata saved, Supplier<ReplicaMetadata> current) {
+    /** @param revision of the gaps, which starts at 0 */
+    public MetadataSaver(
+            Environment env,
+            @Nullable ReplicaMetadata saved,
+            Supplier<ReplicaMetadata> current,
+            LongSupplier revision) {
+        this.revision = revision;
         this.env = env;
         this.saved = saved;
         this.current = current;
@@ -32,6 +41,11 @@ public final class MetadataSaver {
         return !failed && (saved == null || saved.restoring());
     }
 
+    /** Whether a crash now would keep what the replica knew of its gaps at that revision. */
+    public boolean hasSaved(long gapsRevision) {
+        return savedRevision >= gapsRevision;
+    }
+
     public void saveIfDue() {
         long sinceMillis = env.nowMillis() - triedMillis;
         if (saving || (failed && sinceMillis < RETRY_MILLIS)) {
@@ -41,6 +55,7 @@ public final class MetadataSaver {
         boolean atRest = metadata.confirmed().equals(lastConfirmed);
         lastConfirmed = metadata.confirmed();
         if (isUrgent(metadata, atRest) || (sinceMillis >= LAZY_MILLIS && !metadata.equals(saved))) {
+            long savingRevision = revision.getAsLong();
             saving = true;
             triedMillis = env.nowMillis();
             Runnable save = () -> metadata.save(env.storage().disk());
@@ -48,6 +63,7 @@ public final class MetadataSaver {
                 saving = false;
                 failed = !done;
                 saved = done ? metadata : saved;
+                savedRevision = done ? savingRevision : savedRevision;
                 env.changed();
             });
         }
@@ -55,6 +71,7 @@ public final class MetadataSaver {
 
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
         return saved == null
+                || !hasSaved(revision.getAsLong())
                 || saved.restoring() != metadata.restoring()
                 || !saved.membership().equals(metadata.membership())
                 || !saved.contacts().equals(metadata.contacts())

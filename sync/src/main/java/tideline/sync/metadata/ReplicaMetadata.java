@@ -8,12 +8,14 @@ import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.clock.ClockMap;
+import tideline.sync.metadata.SavedGaps.Doubt;
 import tideline.sync.wire.Membership;
 
 /**
  * The little that a replica remembers besides its writes, in one checksummed file. Losing it is safe: the replica is
  * then restoring, and keeps its log until peers have confirmed it again.
  *
+ * @param restoring for older releases. It follows from the gaps.
  * @param contacts the depots of its fleet that have answered at its peers' addresses
  * @param confirmed this replica's own writes that some peer has
  * @param depots see {@link KnownDepots}. They and what follows come last, where the first release does not look.
@@ -26,15 +28,36 @@ public record ReplicaMetadata(
         ClockMap confirmed,
         List<Lease> leases,
         List<KnownDepot> depots,
-        ClockMap doubted) {
+        ClockMap doubted,
+        SavedGaps gaps) {
 
     public static final String FILE = "memo";
     private static final int VERSION = 4;
 
+    /** With no more known of its gaps than older releases save. */
+    public ReplicaMetadata(
+            boolean restoring,
+            Membership membership,
+            List<Contact> contacts,
+            ClockMap confirmed,
+            List<Lease> leases,
+            List<KnownDepot> depots,
+            ClockMap doubted) {
+        this(
+                restoring,
+                membership,
+                contacts,
+                confirmed,
+                leases,
+                depots,
+                doubted,
+                restoring ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : SavedGaps.NONE);
+    }
+
     public record Contact(String address, String name) {}
 
     /** @param absentMillis roughly how long this replica has run without a link to it */
-    public record KnownDepot(String name, int version, long absentMillis) {}
+    public record KnownDepot(String name, int version, long absentMillis, String certificate) {}
 
     public record Lease(String holder, long position) {}
 
@@ -50,7 +73,7 @@ public record ReplicaMetadata(
 
     private static ReplicaMetadata readFrom(ByteReader in) {
         MalformedException.unless(in.varLong() == VERSION, "unknown version");
-        return new ReplicaMetadata(
+        var released = new ReplicaMetadata(
                 in.bool(),
                 Membership.readFrom(in),
                 in.list(_ -> new Contact(in.string(), in.string())),
@@ -58,18 +81,33 @@ public record ReplicaMetadata(
                 in.list(_ -> new Lease(in.string(), in.varLong())),
                 in.remaining() == 0
                         ? List.of()
-                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong())),
+                        : in.list(_ -> new KnownDepot(in.string(), (int) in.upTo(Short.MAX_VALUE), in.varLong(), "")),
                 in.remaining() == 0 ? ClockMap.EMPTY : ClockMap.readFrom(in));
+        if (in.remaining() == 0) {
+            return released;
+        }
+        List<KnownDepot> certified = released.depots.stream()
+                .map(depot -> new KnownDepot(depot.name(), depot.version(), depot.absentMillis(), in.string()))
+                .toList();
+        return new ReplicaMetadata(
+                released.restoring,
+                released.membership,
+                released.contacts,
+                released.confirmed,
+                released.leases,
+                certified,
+                released.doubted,
+                SavedGaps.readFrom(in));
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
     public ReplicaMetadata forNewLog() {
-        return new ReplicaMetadata(true, membership, contacts, confirmed, List.of(), depots, doubted);
+        return doubting(Doubt.UNKNOWN);
     }
 
     /** Likewise, where the old log was set aside, and so can tell what this disk held. */
     public ReplicaMetadata afterDamage() {
-        return forNewLog();
+        return doubting(Doubt.DAMAGED);
     }
 
     public void save(Disk disk) {
@@ -82,6 +120,13 @@ public record ReplicaMetadata(
                 depots,
                 (depot, _) -> out.string(depot.name()).varLong(depot.version()).varLong(depot.absentMillis()));
         doubted.writeTo(out);
+        depots.forEach(depot -> out.string(depot.certificate()));
+        gaps.writeTo(out);
         disk.replace(FILE, ChecksummedFile.toBytes(out));
+    }
+
+    private ReplicaMetadata doubting(Doubt least) {
+        return new ReplicaMetadata(
+                true, membership, contacts, confirmed, List.of(), depots, doubted, gaps.doubting(least));
     }
 }

@@ -61,6 +61,13 @@ public sealed interface ReplicaEvent {
     /** This replica's disk has lost some of its own writes, which a peer still has. */
     record OldDisk(String peer) implements ReplicaEvent {}
 
+    record Waiting(Wait awaited) implements ReplicaEvent {}
+
+    /** An operator has ended the wait for some writes. */
+    record LossAccepted(String what) implements ReplicaEvent {}
+
+    record NewFleetIgnored() implements ReplicaEvent {}
+
     /** @param repaired false if the log has to be cut at this position */
     record LogDamaged(long through, boolean repaired) implements ReplicaEvent {}
 
@@ -121,6 +128,10 @@ public sealed interface ReplicaEvent {
                         + " It goes on under a new clock, and its unsent writes are written again";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
+            case Waiting(var awaited) -> "waiting: " + awaited.message();
+            case LossAccepted(var what) -> "an operator has accepted the loss of " + what;
+            case NewFleetIgnored() ->
+                "--new-fleet is ignored, since this folder belongs to a fleet already. Leave it out: after a lost disk it would found another";
             case LogDamaged(var through, var repaired) ->
                 "the log was damaged or unreadable before position %d, and %s"
                         .formatted(

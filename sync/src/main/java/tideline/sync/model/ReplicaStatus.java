@@ -13,6 +13,7 @@ import tideline.record.Key;
  * A replica's account of itself, for operators.
  *
  * @param currentAsOfMillis wall time up to which it holds all that its depots announced, or null if never yet
+ * @param waitingFor what keeps it from being current, apart from backlogs that are on their way
  * @param depotCutOff whether a train's depot has peers and can reach none of them
  * @param source the peer that a train gets the fleet's writes from, which is its depot or a neighbour
  * @param unsentWrites this replica's writes that no peer has confirmed, not counting a train's neighbours
@@ -27,6 +28,7 @@ public record ReplicaStatus(
         Role role,
         ReplicaState state,
         @Nullable Long currentAsOfMillis,
+        List<Wait> waitingFor,
         boolean depotCutOff,
         @Nullable String source,
         int clockMapEntries,

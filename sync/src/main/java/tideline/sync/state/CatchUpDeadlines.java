@@ -56,7 +56,7 @@ public final class CatchUpDeadlines {
     private long metMillis = Long.MIN_VALUE;
     private boolean vouched;
 
-    /** @param vouches whether it is the map of a depot that is not restoring */
+    /** @param vouches whether the peer was sound when it gave this map */
     void announce(ClockMap map, boolean vouches, long announcedMillis, long dueMillis) {
         maps.add(new MapTarget(map, lastPosition, vouches, announcedMillis, dueMillis));
         if (maps.size() > MOST_KEPT) {
@@ -144,7 +144,7 @@ public final class CatchUpDeadlines {
         return metMillis;
     }
 
-    /** Whether this replica has caught up with the peer at a time when that was a depot, and not restoring. */
+    /** Whether this replica has caught up with the peer at a time when that was sound. */
     boolean hasVouched() {
         return vouched;
     }

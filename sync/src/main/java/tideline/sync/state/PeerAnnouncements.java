@@ -1,6 +1,6 @@
 package tideline.sync.state;
 
-import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -9,8 +9,11 @@ import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
+import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.MapAnnouncement;
+import tideline.sync.wire.Message.MapAtHeartbeat;
+import tideline.sync.wire.Message.Overdue;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.UpstreamLag;
 
@@ -28,6 +31,8 @@ public final class PeerAnnouncements {
     private final TrackedMap readable;
     private final Applier applier;
     private final CatchUpDeadlines deadlines = new CatchUpDeadlines();
+    private final DueBacklog backlog = new DueBacklog();
+    private final SharedLag peersLag;
     private MapAnnouncement announcement;
     private long missingFromMap;
     private long recountMillis;
@@ -40,9 +45,6 @@ public final class PeerAnnouncements {
 
     /** The most that this replica's clock is known to be ahead of the peer's. */
     private @Nullable Long offsetMillis;
-
-    /** The peer's lag, for as long as this replica shares it. */
-    private @Nullable UpstreamLag sharedLag;
 
     public PeerAnnouncements(
             Environment env,
@@ -57,6 +59,7 @@ public final class PeerAnnouncements {
         this.env = env;
         this.role = role;
         this.announcement = first;
+        peersLag = new SharedLag(readable);
         on(first);
     }
 
@@ -66,9 +69,21 @@ public final class PeerAnnouncements {
         recountMillis = nowMillis;
         // It may have queued behind data, but it left before the next heartbeat did.
         long leftMillis = heartbeat == null ? nowMillis : Math.min(nowMillis, sentMillis + Heartbeat.INTERVAL_MILLIS);
-        boolean vouches = role == Role.DEPOT && !latest.restoring();
-        deadlines.announce(
-                latest.newest(), vouches, nowMillis, latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS);
+        long dueMillis = latest.urgent() ? nowMillis : leftMillis + GRACE_MILLIS;
+        deadlines.announce(latest.newest(), !latest.restoring(), nowMillis, dueMillis);
+        keepIfDue(latest.newest(), latest.urgent() ? Long.MIN_VALUE : dueMillis);
+    }
+
+    public void on(MapAtHeartbeat named) {
+        keepIfDue(named.map(), sentMillis + GRACE_MILLIS);
+    }
+
+    public void on(Overdue overdue) {
+        peersLag.onOverdue(overdue.map());
+    }
+
+    public void on(AbsentDepots absent) {
+        peersLag.onAbsent(absent.names());
     }
 
     public void on(Heartbeat latest, boolean streaming) {
@@ -76,17 +91,13 @@ public final class PeerAnnouncements {
         sentMillis = departureOf(latest);
         if (streaming) {
             // What a depot has just caught up on is no fresh news, and gets no grace.
-            boolean urgent = heartbeat == null || isBehind();
+            boolean urgent = heartbeat == null || isBehind() || isCutOff();
             deadlines.announce(latest.logEnd(), sentMillis, urgent ? nowMillis : sentMillis + GRACE_MILLIS);
         }
         heartbeat = latest;
         heartbeatMillis = nowMillis;
         skewMillis = latest.wallMillis() - env.loop().wallMillis();
-        latest.status().lags().stream()
-                .filter(lag -> sharedLag != null || !readable.covers(lag.witness()))
-                .min(Comparator.comparing((UpstreamLag lag) -> readable.covers(lag.witness()))
-                        .thenComparingInt(UpstreamLag::hops))
-                .ifPresent(lag -> sharedLag = lag);
+        peersLag.onHeartbeat(role == Role.DEPOT ? latest.status().lags() : List.of());
     }
 
     /** Crosses off what has become readable. */
@@ -95,6 +106,11 @@ public final class PeerAnnouncements {
             deadlines.forgetPositions();
         }
         deadlines.update(logged, readable, applier);
+        if (streaming) {
+            peersLag.updateStreaming(deadlines.positionsDueMillis() <= env.nowMillis());
+        } else {
+            peersLag.updateOnStandby(announcement.newest());
+        }
     }
 
     public CatchUpDeadlines deadlines() {
@@ -136,29 +152,78 @@ public final class PeerAnnouncements {
         return heartbeat == null ? Long.MAX_VALUE : heartbeat.sentMillis() + env.nowMillis() - heartbeatMillis;
     }
 
+    /** Whether the peer is a depot that can reach none of the others. */
+    public boolean isCutOff() {
+        return role == Role.DEPOT
+                && status() instanceof PeerStatus status
+                && (status.cutOff() || status.state() == ReplicaState.OFFLINE);
+    }
+
+    /** The depots, no longer linked, whose backlogs are all that the peer says that it lacks. */
+    public List<String> absentDepots() {
+        return peersLag.absent();
+    }
+
+    /** What the peer is late for, if this replica lacks some of that too. */
+    public ClockMap sharedOverdue() {
+        return peersLag.overdue();
+    }
+
+    /** Whether all that the peer has announced is here or not yet due, and no linked depot's backlog is behind it. */
+    public boolean isLevel(long nowMillis) {
+        return deadlines.dueMillis() > nowMillis
+                && (!sharesLag() || !absentDepots().isEmpty());
+    }
+
+    boolean sharesLag() {
+        return peersLag.shared() != null;
+    }
+
+    /** Whether this replica holds a map that the peer gave while it was sound, and the peer is sound still. */
+    boolean hasGivenWord() {
+        return deadlines.hasVouched()
+                && status() instanceof PeerStatus status
+                && status.state() != ReplicaState.RESTORING
+                && !isCutOff()
+                && !peersLag.isPeerBehindLinkedDepot();
+    }
+
+    /** See {@link DueBacklog#take}. */
+    @Nullable
+    ClockMap takeBacklog(long heardMillis) {
+        return backlog.take(heardMillis);
+    }
+
     /** When this peer stops the replica from being current, unless more arrives. */
     long dueMillis(boolean streaming, long heardMillis) {
-        if (heartbeat == null || (streaming && isBehind())) {
+        if (heartbeat == null || (streaming && isBehind()) || sharesLag()) {
             return Long.MIN_VALUE;
         }
         return Math.min(deadlines.dueMillis(), queuedDueMillis(heardMillis));
     }
 
-    /** The depot's backlog that this replica is owed through this peer, if there is one. */
-    public @Nullable UpstreamLag lag(boolean streaming, long heardMillis) {
+    /** The peer's own backlog, if it is a depot and that is overdue. */
+    public @Nullable UpstreamLag ownLag(boolean streaming, long heardMillis) {
         long nowMillis = env.nowMillis();
-        if (!streaming || (!isBehind() && deadlines.positionsDueMillis() > nowMillis)) {
-            sharedLag = null;
-        }
         if (role == Role.DEPOT && deadlines.overdueWrite(nowMillis) instanceof Tag witness) {
             return new UpstreamLag(witness, 1);
         }
-        if (role == Role.DEPOT && streaming && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis) {
-            return new UpstreamLag(UpstreamLag.UNNAMED, 1);
+        boolean isQueued =
+                role == Role.DEPOT && streaming && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis;
+        return isQueued ? new UpstreamLag(UpstreamLag.UNNAMED, 1) : null;
+    }
+
+    /** A third depot's backlog that this replica is owed through the peer, as it is to be passed on. */
+    public @Nullable UpstreamLag relayedLag() {
+        return peersLag.shared() instanceof UpstreamLag shared && shared.hops() < UpstreamLag.MAX_HOPS
+                ? new UpstreamLag(shared.witness(), shared.hops() + 1)
+                : null;
+    }
+
+    private void keepIfDue(ClockMap map, long dueMillis) {
+        if (role == Role.DEPOT) {
+            backlog.add(map, dueMillis);
         }
-        return sharedLag == null || sharedLag.hops() == UpstreamLag.MAX_HOPS
-                ? null
-                : new UpstreamLag(sharedLag.witness(), sharedLag.hops() + 1);
     }
 
     /** What a queued heartbeat announces is unknown, so it must be taken to be something. */

@@ -1,47 +1,34 @@
 package tideline.sync.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.sync.commit.Salvager;
 import tideline.sync.host.Environment;
+import tideline.sync.metadata.Claim;
+import tideline.sync.metadata.Claim.Kind;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
+import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Wait;
+import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message.Heartbeat;
-import tideline.sync.wire.Message.PeerStatus;
 
 /**
- * Works out the replica's {@link ReplicaState}. What it publishes is not a state but deadlines, so a reader on any thread gets
- * the truth for the moment of asking, even if the loop has been stopped since.
+ * Works out the replica's {@link ReplicaState}, from its links and its {@link KnownGaps}. What it publishes is not a state
+ * but deadlines, so a reader on any thread gets the truth for the moment of asking, even if the loop has been stopped since.
  */
 public final class ReplicaStateTracker {
-    /** No chain of depots is longer, so by this radius every reachable depot has been counted. */
-    private static final int WHOLE_FLEET_RADIUS = 64;
-
-    /** A link that is up, as far as it bears on the state. */
-    public interface LinkedPeer {
-        boolean isDepot();
-
-        PeerAnnouncements heard();
-
-        /** When any byte last came. */
-        long heardMillis();
-
-        /** Whether this replica must keep up with the positions that the peer announces, as well as with its maps. */
-        boolean isJudgedAsStreaming();
-    }
-
-    /** The peers in the settings. */
-    public interface ConfiguredPeers {
-        /** Whether there is any, other than this replica itself. */
-        boolean hasPeers();
-
-        boolean hasHeardFromAll();
-    }
-
     /** What the replica tells all its peers. */
     public record Report(ReplicaState state, boolean cutOff, int newFleetRadius) {}
+
+    /** A backlog that a depot which is no longer linked still owes, and one write of it. */
+    public record AbsentBacklog(String depot, Tag witness) {}
 
     private record Deadlines(boolean restoring, long offlineMillis, long behindMillis) {
         ReplicaState at(long nowMillis) {
@@ -56,45 +43,65 @@ public final class ReplicaStateTracker {
     }
 
     private final Environment env;
-    private final FleetMembership fleet;
-    private final KnownDepots fellows;
+    private final KnownGaps gaps;
+    private final KnownDepots depots;
     private final Salvager salvager;
-    private volatile Deadlines deadlines;
-    private boolean needsRestoring;
+    private final Restoration restoration;
+    private final Waits waits;
+    private final WaitLog waitLog;
+    private volatile Deadlines deadlines = new Deadlines(true, Long.MIN_VALUE, Long.MIN_VALUE);
+    private volatile List<Wait> waitingFor = List.of();
     private @Nullable ReplicaState reported;
-    private int newFleetRadius;
     private @Nullable Long currentAsOfMillis;
 
+    /** @param saved null if the folder has no metadata */
     public ReplicaStateTracker(
-            Environment env, FleetMembership fleet, KnownDepots fellows, Salvager salvager, boolean restoring) {
+            Environment env,
+            KnownGaps gaps,
+            FleetMembership fleet,
+            KnownDepots depots,
+            Salvager salvager,
+            @Nullable ReplicaMetadata saved) {
         this.env = env;
-        this.fleet = fleet;
-        this.fellows = fellows;
+        this.gaps = gaps;
+        this.depots = depots;
         this.salvager = salvager;
-        boolean alone = env.settings().peers().isEmpty() && !env.settings().hasNeighbours();
-        needsRestoring = restoring && !(isSoleDepot() && salvager.isComplete());
-        deadlines = new Deadlines(
-                needsRestoring || salvager.isPending(),
-                alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE,
-                CatchUpDeadlines.NEVER);
-        if (isSoleDepot()) {
-            fleet.found();
+        restoration = new Restoration(env, gaps, fleet, depots, salvager);
+        waitLog = new WaitLog(env);
+        waits = new Waits(env, gaps, depots, restoration);
+        if (env.settings().newFleet() && belongsToAFleet(saved)) {
+            env.report(new ReplicaEvent.NewFleetIgnored());
+        } else if (env.settings().newFleet()) {
+            gaps.allowFounding();
         }
+        gaps.onLost(saved == null ? ClockMap.EMPTY : saved.confirmed());
+        noteSalvage();
     }
 
-    /** From any thread. */
+    /** Once, before anybody asks for the state. */
+    public void open(Surroundings around) {
+        gaps.dropRevoked();
+        update(around, false);
+        waitingFor = waits.list(around, isCutOff());
+    }
+
+    /** From any thread, as is the next. */
     public ReplicaState state() {
         return deadlines.at(env.nowMillis());
     }
 
-    /** What the saved metadata should say. The state follows once it does, so that a crash cannot take the state back. */
-    public boolean needsRestoring() {
-        return needsRestoring;
+    /** As of the last tick. */
+    public List<Wait> waitingFor() {
+        return state() == ReplicaState.CURRENT ? List.of() : waitingFor;
     }
 
-    /** Whether it has yet to catch up from a depot, and may hope to. */
-    public boolean awaitsDepot() {
-        return needsRestoring && !isSoleDepot();
+    public KnownGaps gaps() {
+        return gaps;
+    }
+
+    /** Whether it has had all that its links will bring, so that salvage need hope for no more. */
+    public boolean hasCaughtUp() {
+        return restoration.hasCaughtUp();
     }
 
     public @Nullable Long currentAsOfMillis() {
@@ -105,46 +112,69 @@ public final class ReplicaStateTracker {
         return deadlines.restoring();
     }
 
-    public void onOldDisk(String peer, ConfiguredPeers configured) {
-        env.report(new ReplicaEvent.OldDisk(peer));
-        needsRestoring |= configured.hasPeers() || !env.isDepot();
+    /** Own writes that the damaged logs name, and that are neither back nor given up. */
+    public long ownWritesInSalvage() {
+        ClockMap own = gaps.unforgiven(salvager.ownKnown());
+        return own.isEmpty() ? 0 : env.causalContext(env.newest()).countMissing(own);
+    }
+
+    /** @param own this replica's writes that the peer holds */
+    public void onLinkUp(LinkedPeer peer, boolean isNeighbour, ClockMap own) {
+        if (gaps.onLinkUp(peer.holder(), own)) {
+            env.report(new ReplicaEvent.OldDisk(peer.holder().name()));
+        }
+        if (!peer.isDepot() && !isNeighbour && gaps.needsRestoring()) {
+            gaps.onBacklog(
+                    Kind.TRAINS_BACKLOG,
+                    peer.holder(),
+                    peer.heard().announcement().newest());
+        }
     }
 
     public Report report() {
-        // A depot that only the others dial has no peers, and so is never offline.
-        boolean cutOff = env.nowMillis() >= deadlines.offlineMillis() || fellows.areAllAbsent();
-        return new Report(state(), cutOff, newFleetRadius);
+        return new Report(state(), isCutOff(), restoration.radius());
     }
 
-    /** @param linked all but those with neighbours, whose word says nothing about the fleet */
-    public void publish(List<? extends LinkedPeer> linked, ConfiguredPeers configured, boolean savedAsRestoring) {
-        long nowMillis = env.nowMillis();
-        boolean alone = !configured.hasPeers() && !env.settings().hasNeighbours();
-        long offlineMillis = alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE;
-        long behindMillis = CatchUpDeadlines.NEVER;
-        long metMillis = Long.MIN_VALUE;
-        boolean vouched = false;
-        for (LinkedPeer each : linked) {
-            behindMillis =
-                    Math.min(behindMillis, each.heard().dueMillis(each.isJudgedAsStreaming(), each.heardMillis()));
-            if (each.isDepot()) {
-                offlineMillis = Math.max(offlineMillis, each.heardMillis() + Heartbeat.SILENCE_MILLIS);
-                metMillis = Math.max(metMillis, each.heard().deadlines().metMillis());
-                vouched |= each.heard().deadlines().hasVouched();
-            }
-        }
-        // A depot that knows of writes which it has lost knows that the fleet is not new. A train may bring them back.
-        boolean mayBeNewFleet = isRestoring() && env.isDepot() && salvager.isComplete();
-        newFleetRadius = mayBeNewFleet && configured.hasHeardFromAll() ? radiusAmong(linked) : 0;
-        if (needsRestoring && mayBeNewFleet && (isSoleDepot() || newFleetRadius == WHOLE_FLEET_RADIUS)) {
-            fleet.found();
-            needsRestoring = false;
-        }
-        needsRestoring &= !(vouched
-                && linked.stream().allMatch(each -> each.heard().deadlines().dueMillis() > nowMillis));
-        boolean restoring = needsRestoring || salvager.isPending() || (isRestoring() && savedAsRestoring);
-        deadlines = new Deadlines(restoring, offlineMillis, behindMillis);
+    public List<AbsentBacklog> absentBacklogs(Surroundings around) {
+        return gaps.open().stream()
+                .filter(claim -> claim.kind() == Kind.BACKLOG
+                        && !around.isLinked(claim.holder().name()))
+                .map(claim -> new AbsentBacklog(claim.holder().name(), gaps.witnessOf(claim)))
+                .toList();
+    }
 
+    /** Ends the waits for those who will not come back, and says what is still waited for. */
+    public void tick(Surroundings around) {
+        noteSalvage();
+        gaps.dropRevoked();
+        depots.review(around::isRetired);
+        gaps.open().stream()
+                .map(claim -> claim.holder().name())
+                .filter(around::isRetired)
+                .forEach(gaps::letOff);
+        waitingFor = waits.list(around, isCutOff());
+        waitLog.note(waitingFor);
+    }
+
+    /** An operator ends every wait. Returns what was given up, in words. */
+    public List<String> acceptLoss() {
+        noteSalvage();
+        List<String> givenUp =
+                new ArrayList<>(gaps.open().stream().map(this::describe).toList());
+        if (gaps.needsRestoring()) {
+            givenUp.add("any other writes that this disk once held, and that no replica brings back");
+            restoration.giveUp();
+        }
+        gaps.giveUp();
+        givenUp.forEach(what -> env.report(new ReplicaEvent.LossAccepted(what)));
+        env.changed();
+        return givenUp;
+    }
+
+    /** @param savedAsRestoring the state leaves restoring only once the metadata has, so that no crash can take it back */
+    public void publish(Surroundings around, boolean savedAsRestoring) {
+        long nowMillis = env.nowMillis();
+        long metMillis = update(around, savedAsRestoring);
         ReplicaState state = deadlines.at(nowMillis);
         if (state == ReplicaState.CURRENT) {
             currentAsOfMillis = env.loop().wallMillis() - (metMillis == Long.MIN_VALUE ? 0 : nowMillis - metMillis);
@@ -156,21 +186,62 @@ public final class ReplicaStateTracker {
         }
     }
 
-    private boolean isSoleDepot() {
-        return env.isDepot() && env.settings().peers().isEmpty();
-    }
-
-    /** One more than the least of its neighbours', and 0 if any of them has something to restore from. */
-    private static int radiusAmong(List<? extends LinkedPeer> linked) {
-        int radius = WHOLE_FLEET_RADIUS;
-        for (LinkedPeer each : linked) {
+    /** Returns when the latest of a depot's announcements that has been met was made. */
+    private long update(Surroundings around, boolean savedAsRestoring) {
+        boolean alone = !around.hasPeers() && !env.settings().hasNeighbours() && !depots.hasFellows();
+        long offlineMillis = alone ? CatchUpDeadlines.NEVER : Long.MIN_VALUE;
+        long behindMillis = CatchUpDeadlines.NEVER;
+        long metMillis = Long.MIN_VALUE;
+        for (LinkedPeer each : around.linked()) {
+            PeerAnnouncements heard = each.heard();
+            behindMillis = Math.min(behindMillis, heard.dueMillis(each.isJudgedAsStreaming(), each.heardMillis()));
             if (each.isDepot()) {
-                if (!(each.heard().status() instanceof PeerStatus status) || status.state() != ReplicaState.RESTORING) {
-                    return 0;
+                if (endsIsolation(heard)) {
+                    offlineMillis = Math.max(offlineMillis, each.heardMillis() + Heartbeat.SILENCE_MILLIS);
                 }
-                radius = Math.min(radius, status.newFleetRadius() + 1);
+                metMillis = Math.max(metMillis, heard.deadlines().metMillis());
+                if (heard.takeBacklog(each.heardMillis()) instanceof ClockMap backlog && !each.isSuperseded()) {
+                    gaps.onBacklog(Kind.BACKLOG, each.holder(), backlog);
+                }
             }
         }
-        return radius;
+        gaps.crossOff();
+        restoration.review(around, isRestoring());
+        boolean restoring = gaps.needsRestoring() || salvager.isPending() || (isRestoring() && savedAsRestoring);
+        deadlines = new Deadlines(restoring, offlineMillis, gaps.open().isEmpty() ? behindMillis : Long.MIN_VALUE);
+        return metMillis;
+    }
+
+    /** Until a depot's first heartbeat, nobody knows what it is missing itself. A train is no better off than its depot. */
+    private boolean endsIsolation(PeerAnnouncements depot) {
+        return depot.heartbeat() == null ? !isCutOff() : env.isDepot() || !depot.isCutOff();
+    }
+
+    private boolean isCutOff() {
+        return env.nowMillis() >= deadlines.offlineMillis();
+    }
+
+    /** A depot has confirmed its trains' writes too, and a fellow's word does not bring those back. */
+    private void noteSalvage() {
+        gaps.onLost(env.isDepot() ? salvager.known() : salvager.ownKnown());
+    }
+
+    private boolean belongsToAFleet(@Nullable ReplicaMetadata saved) {
+        return saved == null
+                ? !env.newest().isEmpty() || !env.storage().salvage().isEmpty()
+                : saved.membership().stage() != Membership.Stage.NEW || !saved.restoring();
+    }
+
+    private String describe(Claim claim) {
+        long writes = env.causalContext(env.newest()).countMissing(claim.writes());
+        String holder = claim.holder().name();
+        return "at least %d %s"
+                .formatted(
+                        Math.max(1, writes),
+                        switch (claim.kind()) {
+                            case BACKLOG, TRAINS_BACKLOG -> "of the writes that " + holder + " held";
+                            case OWN -> "of this replica's own writes, which " + holder + " held";
+                            case LOST -> "of the writes that this disk held before it was damaged";
+                        });
     }
 }

@@ -154,6 +154,7 @@ public final class DepotTree implements StreamTree {
         if (!grafts.isEmpty() && duplicates * 20 > fresh) {
             grafts.removeLast();
         }
-        grafts.removeIf(graft -> nowMillis - graft.tally().usefulMillis() > IDLE_MILLIS);
+        grafts.removeIf(
+                graft -> nowMillis - graft.tally().usefulMillis() > IDLE_MILLIS && !awaitsBacklogInAnotherTree(graft));
     }
 }

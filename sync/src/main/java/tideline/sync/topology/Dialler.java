@@ -2,14 +2,16 @@ package tideline.sync.topology;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
 import tideline.sync.metadata.ReplicaMetadata.Contact;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
-import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.wire.Message.Hello;
 
 /**
@@ -19,10 +21,13 @@ import tideline.sync.wire.Message.Hello;
  * <p>A tunnel swallows attempts rather than failing them, so a new one starts about every second without waiting for
  * the last. The time from signal to first block then does not depend on any time-out.
  */
-final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
+final class Dialler {
     private static final long MIN_RETRY_MILLIS = 500;
     private static final long MAX_RETRY_MILLIS = 1_000;
     private static final long SHUN_MILLIS = 5_000;
+
+    /** A floating address may lead to this replica at first, and to another later. */
+    private static final long SELF_RETRY_MILLIS = 30_000;
 
     /** How long an attempt that is being answered, if slowly, holds off the next. */
     private static final long PATIENCE_MILLIS = 4_000;
@@ -39,6 +44,9 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
 
         @Nullable
         String lastFailure;
+
+        /** Whether it was this very run that last answered. A namesake is a peer like any other. */
+        boolean isSelf;
 
         long nextDialMillis;
         long shunnedUntilMillis = Long.MIN_VALUE;
@@ -90,14 +98,30 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
         }
     }
 
-    @Override
-    public boolean hasPeers() {
-        return routes.stream().anyMatch(route -> !isSelf(route));
+    /**
+     * The names of all but this replica itself.
+     *
+     * @param nameAt for an address at which nobody has answered in this run
+     */
+    Stream<String> peers(UnaryOperator<String> nameAt) {
+        return routes.stream().filter(route -> !route.isSelf).map(route -> nameOf(route, nameAt));
     }
 
-    @Override
-    public boolean hasHeardFromAll() {
-        return routes.stream().allMatch(route -> isSelf(route) || (route.name != null && links.isUp(route.name)));
+    /** Those of them that are not linked. */
+    Stream<String> unanswered(UnaryOperator<String> nameAt) {
+        return routes.stream().filter(route -> !route.isSelf && !isUp(route)).map(route -> nameOf(route, nameAt));
+    }
+
+    boolean hasHeardFromAll() {
+        return routes.stream().allMatch(route -> route.isSelf || isUp(route));
+    }
+
+    /** The peers that are linked, whichever end dialled. */
+    List<Contact> linkedContacts() {
+        return routes.stream()
+                .filter(this::isUp)
+                .map(route -> new Contact(route.address, Objects.requireNonNull(route.name)))
+                .toList();
     }
 
     /** Whether there is an address at which nobody has answered, in this run or in these earlier meetings. */
@@ -116,13 +140,13 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
         routes.stream()
                 .filter(route -> route.address.equals(link.address()))
                 .forEach(route -> route.attempts.add(link));
-        onGreeted(link);
+        onGreeted(link, false);
         link.proceed();
     }
 
     List<ReplicaStatus.Link> describeUnlinked() {
         return routes.stream()
-                .filter(route -> !isSelf(route) && (route.name == null || !links.isUp(route.name)))
+                .filter(route -> !route.isSelf && !isUp(route))
                 .map(route -> ReplicaStatus.Link.down(route.name == null ? route.address : route.name, whyDown(route)))
                 .toList();
     }
@@ -140,8 +164,17 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
         }
     }
 
-    void onGreeted(Link link) {
-        routes.stream().filter(route -> route.attempts.contains(link)).forEach(route -> route.name = link.name());
+    /** @param isSelf whether it is this very run that has answered */
+    void onGreeted(Link link, boolean isSelf) {
+        for (Route route : routes) {
+            if (route.attempts.contains(link)) {
+                route.name = link.name();
+                route.isSelf = isSelf;
+                if (link.name().equals(env.name())) {
+                    route.nextDialMillis = env.nowMillis() + (isSelf ? SELF_RETRY_MILLIS : SHUN_MILLIS);
+                }
+            }
+        }
     }
 
     void onClosed(Link link, String reason) {
@@ -204,9 +237,6 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
     }
 
     private boolean isSatisfied(Route route) {
-        if (isSelf(route)) {
-            return true;
-        }
         if (!keepsAll) {
             return links.anyChosen(hello -> hello.role() == Role.DEPOT);
         }
@@ -221,8 +251,12 @@ final class Dialler implements ReplicaStateTracker.ConfiguredPeers {
         return !keepsAll && isSatisfied(route) ? "not needed while another depot is linked" : route.lastFailure;
     }
 
-    private boolean isSelf(Route route) {
-        return env.name().equals(route.name);
+    private boolean isUp(Route route) {
+        return route.name != null && links.isUp(route.name);
+    }
+
+    private String nameOf(Route route, UnaryOperator<String> nameAt) {
+        return route.name == null || route.name.equals(env.name()) ? nameAt.apply(route.address) : route.name;
     }
 
     private static void giveUp(Route route) {

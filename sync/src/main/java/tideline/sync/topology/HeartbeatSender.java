@@ -3,9 +3,17 @@ package tideline.sync.topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
+import tideline.sync.link.Session.Lags;
+import tideline.sync.metadata.Claim;
+import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.state.ReplicaStateTracker;
+import tideline.sync.state.Surroundings;
+import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.UpstreamLag;
 
 /** Decides what each peer is told about this replica, and when: heartbeats, what it still lacks, and its map. */
@@ -15,13 +23,25 @@ final class HeartbeatSender {
     /** A depot with many standby links sends its map down only this many of them at each tick. */
     private static final int STANDBY_MAPS_A_TICK = 3;
 
-    private record Owed(Session by, UpstreamLag lag) {}
+    /** A lag that is over sooner is worth no map. */
+    private static final long LASTING_MILLIS = 1_000;
+
+    private static final long NOT_BEHIND = Long.MAX_VALUE;
+
+    /**
+     * @param by null if it is owed by a depot that is no longer linked
+     * @param absent the depots that it is for, if they are no longer linked
+     */
+    private record Owed(@Nullable Session by, UpstreamLag lag, List<String> absent) {}
 
     private final Environment env;
     private final ReplicaStateTracker stateTracker;
+    private final Surroundings around;
     private boolean toldRestoring;
+    private long behindSinceMillis = NOT_BEHIND;
 
-    HeartbeatSender(Environment env, ReplicaStateTracker stateTracker) {
+    HeartbeatSender(Environment env, ReplicaStateTracker stateTracker, Surroundings around) {
+        this.around = around;
         this.env = env;
         this.stateTracker = stateTracker;
         this.toldRestoring = stateTracker.isRestoring();
@@ -33,10 +53,38 @@ final class HeartbeatSender {
             toldRestoring = stateTracker.isRestoring();
             sessions.forEach(session -> session.told().sendMap(true));
         }
-        List<Owed> owed = env.isDepot() ? owed(sessions) : List.of();
         ReplicaStateTracker.Report report = stateTracker.report();
+        if (!env.isDepot()) {
+            sessions.forEach(session -> session.sendHeartbeatIfDue(report, root, Lags.NONE));
+            return;
+        }
+        List<Owed> owed = owed(sessions);
+        noteWhetherBehind(owed, sessions);
+        boolean isInTouch = isInTouch(sessions);
         for (Session session : sessions) {
-            session.sendHeartbeatIfDue(report, root, owed.isEmpty() ? List.of() : owedByOthers(owed, session));
+            session.sendHeartbeatIfDue(report, root, lagsFor(session, owed, report.cutOff(), isInTouch));
+        }
+    }
+
+    /** Whether this is a depot that is offline, or behind one that it is linked to. */
+    boolean isUnsound(List<Session> sessions) {
+        return env.isDepot() && (behindSinceMillis != NOT_BEHIND || !isInTouch(sessions));
+    }
+
+    /** A depot that holds a lag's witness may still lack the rest, and only a map can tell it. */
+    void tellOverdue(List<Session> sessions) {
+        if (behindSinceMillis <= env.nowMillis() - LASTING_MILLIS) {
+            List<Tag> heads = new ArrayList<>();
+            stateTracker.gaps().open().stream()
+                    .filter(claim -> claim.kind() == Claim.Kind.BACKLOG
+                            && around.isLinked(claim.holder().name()))
+                    .forEach(claim -> heads.addAll(claim.writes().heads()));
+            sessions.forEach(
+                    session -> heads.addAll(session.heard().sharedOverdue().heads()));
+            ClockMap overdue = ClockMap.of(heads).notPlainlyIn(env.store().applied());
+            sessions.stream()
+                    .filter(Session::isDepot)
+                    .forEach(depot -> depot.gaps().tellOverdue(overdue));
         }
     }
 
@@ -69,23 +117,66 @@ final class HeartbeatSender {
                         && sessions.stream().anyMatch(each -> NeighbourTree.isChild(each, env.name())));
     }
 
-    private static List<Owed> owed(List<Session> sessions) {
+    private List<Owed> owed(List<Session> sessions) {
         List<Owed> owed = new ArrayList<>();
         for (Session session : sessions) {
-            if (session.heard().lag(session.isStreaming(), session.link().heardMillis()) instanceof UpstreamLag lag) {
-                owed.add(new Owed(session, lag));
+            PeerAnnouncements heard = session.heard();
+            if (heard.ownLag(session.isStreaming(), session.heardMillis()) instanceof UpstreamLag lag) {
+                owed.add(new Owed(session, lag, List.of()));
+            } else if (heard.relayedLag() instanceof UpstreamLag lag) {
+                owed.add(new Owed(session, lag, heard.absentDepots()));
             }
         }
+        stateTracker
+                .absentBacklogs(around)
+                .forEach(backlog ->
+                        owed.add(new Owed(null, new UpstreamLag(backlog.witness(), 1), List.of(backlog.depot()))));
         owed.sort(Comparator.comparingInt(each -> each.lag().hops()));
         return owed;
     }
 
-    /** No peer is told what it owes itself, or two depots would each wait for the other. */
-    private static List<UpstreamLag> owedByOthers(List<Owed> owed, Session peer) {
-        return owed.stream()
-                .filter(each -> each.by() != peer)
+    /** A depot on standby learns from a map whether a lag was withdrawn because its writes have come, or are gone. */
+    private void noteWhetherBehind(List<Owed> owed, List<Session> sessions) {
+        boolean isBehind = owed.stream().anyMatch(each -> each.absent().isEmpty());
+        if (!isBehind && behindSinceMillis <= env.nowMillis() - LASTING_MILLIS) {
+            sessions.stream()
+                    .filter(session -> session.isDepot()
+                            && !session.isStreaming()
+                            && !session.told().isMapCurrent())
+                    .forEach(session -> session.told().sendMap(false));
+        }
+        behindSinceMillis = isBehind ? Math.min(behindSinceMillis, env.nowMillis()) : NOT_BEHIND;
+    }
+
+    /** Until a depot's first heartbeat, nobody knows what it is missing itself. */
+    private boolean isInTouch(List<Session> sessions) {
+        return !stateTracker.report().cutOff()
+                && sessions.stream()
+                        .noneMatch(
+                                session -> session.isDepot() && session.heard().heartbeat() == null);
+    }
+
+    /**
+     * No peer is told what it owes itself, or two depots would each wait for the other. Lags for absent depots do not
+     * hold up a replica that is restoring, so they are told only when they can hide no other.
+     */
+    private static Lags lagsFor(Session peer, List<Owed> owed, boolean isCutOff, boolean isInTouch) {
+        if (isCutOff && !peer.isDepot() && !peer.link().canTake(AbsentDepots.class)) {
+            // An older train takes no notice of its depot being offline.
+            return new Lags(List.of(new UpstreamLag(UpstreamLag.UNNAMED, 1)), List.of(), false);
+        }
+        if (owed.isEmpty() && isInTouch) {
+            return Lags.NONE;
+        }
+        boolean isBehindLinked = owed.stream()
+                .anyMatch(each -> each.by() != peer && each.absent().isEmpty());
+        List<Owed> told = owed.stream()
+                .filter(each -> each.by() != peer && each.absent().isEmpty() == isBehindLinked)
                 .limit(UpstreamLag.MOST_IN_A_HEARTBEAT)
-                .map(Owed::lag)
                 .toList();
+        return new Lags(
+                told.stream().map(Owed::lag).toList(),
+                told.stream().limit(1).flatMap(each -> each.absent().stream()).toList(),
+                isInTouch && !isBehindLinked);
     }
 }

@@ -18,6 +18,7 @@ import tideline.sync.link.Session;
 import tideline.sync.link.SessionFactory;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
+import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.ReplicaState;
@@ -29,9 +30,10 @@ import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.uplink.StreamCount;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Comparison;
+import tideline.sync.wire.Message.Fellows;
 import tideline.sync.wire.Message.FleetNews;
+import tideline.sync.wire.Message.LetOff;
 import tideline.sync.wire.Message.MapAnnouncement;
-import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
@@ -67,6 +69,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
     private final HeartbeatSender heartbeats;
+    private final LinkedSurroundings around;
+    private final GapAnnouncer gapAnnouncer;
     private final SnapshotAcceptance snapshotAcceptance;
     private final PayloadPrefixes prefixes = new PayloadPrefixes();
     private final LinkTable table = new LinkTable();
@@ -95,8 +99,12 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
-        heartbeats = new HeartbeatSender(env, stateTracker);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
+        around = new LinkedSurroundings(env, table, dialler, fleet, fleetTracker);
+        knownDepots.review(around::isRetired);
+        stateTracker.open(around);
+        heartbeats = new HeartbeatSender(env, stateTracker, around);
+        gapAnnouncer = new GapAnnouncer(env, stateTracker, knownDepots, around);
         snapshotAcceptance = new SnapshotAcceptance(env, dialler, fleet, knownDepots);
         neighboursFound(List.of());
     }
@@ -137,10 +145,22 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         table.sessions().forEach(Session::tickReclaiming);
         depotSwitch.tick();
         prefixes.trim(env.nowMillis());
-        knownDepots.forgetLongAbsent();
         if (fleetTracker != null) {
             fleetTracker.tick(table.sessions(), stateTracker.state(), local.unsentWrites());
+            dialler.linkedContacts().forEach(fleet::remember);
         }
+        stateTracker.tick(around);
+        heartbeats.tellOverdue(table.sessions());
+        gapAnnouncer.tick();
+    }
+
+    /** Empty on a train. */
+    public Optional<FleetView.Retirement> retire(String name) {
+        Optional<FleetView.Retirement> outcome =
+                fleetTracker().map(tracker -> tracker.retire(name, gapAnnouncer.isAwaited(name)));
+        stateTracker.tick(around);
+        reconsider();
+        return outcome;
     }
 
     public void closeAll() {
@@ -149,7 +169,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     /** Whether any is configured or linked. */
     public boolean knowsOfDepots() {
-        return dialler.hasPeers() || table.sessions().stream().anyMatch(Session::isDepot);
+        return around.hasPeers() || table.sessions().stream().anyMatch(Session::isDepot);
     }
 
     public StreamCount streamCount() {
@@ -186,7 +206,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     public boolean isDepotCutOff() {
         return !env.isDepot()
                 && table.withoutNeighbours().stream()
-                        .anyMatch(session -> session.heard().status() instanceof PeerStatus status && status.cutOff());
+                        .anyMatch(session -> session.heard().isCutOff());
     }
 
     public boolean isHeldByPeer(ClockMap writes) {
@@ -245,12 +265,18 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
+    public boolean withholdsWord() {
+        return isRestoring() || heartbeats.isUnsound(table.sessions());
+    }
+
+    @Override
     public void onGreeted(Link link) {
         table.limitLinksOf(link);
-        diallerOf(link).onGreeted(link);
+        boolean isSelf = link.name().equals(env.name()) && link.instance() == instance;
+        diallerOf(link).onGreeted(link, isSelf);
         depotSwitch.onGreeted(link);
         if (link.name().equals(env.name())) {
-            link.drop("it is this replica");
+            link.drop(isSelf ? "it is this replica" : "it has the same name as this replica");
         }
         env.changed();
     }
@@ -285,12 +311,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         fleetTracker().ifPresent(tracker -> tracker.onUp(session));
         noteIfDepot(link);
         depotSwitch.onUp(session);
-        if (!env.causalContext(env.newest()).covers(maps.common().yours())) {
-            stateTracker.onOldDisk(link.name(), dialler);
-        }
-        // The map that opened the link may have been overtaken by a snapshot, or by the end of restoring.
+        stateTracker.onLinkUp(session, link.isNeighbour(), maps.common().yours());
+        gapAnnouncer.onUp(session);
+        // The map that opened the link may have been overtaken by a snapshot, or by the start of restoring.
         MapAnnouncement sent = maps.sent();
-        if (sent.restoring() != isRestoring() || env.isBelowCutoff(env.causalContext(sent.newest()))) {
+        if ((isRestoring() && !sent.restoring()) || env.isBelowCutoff(env.causalContext(sent.newest()))) {
             session.told().sendMap(true);
         }
         reconsider();
@@ -346,6 +371,16 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     @Override
+    public void onFellows(Session from, Fellows fellows) {
+        gapAnnouncer.on(from, fellows);
+    }
+
+    @Override
+    public void onLetOff(Session from, LetOff letOff) {
+        gapAnnouncer.on(from, letOff);
+    }
+
+    @Override
     public boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
         return snapshotAcceptance.accepts(offering, offeredMillis, table.sessions(), isRestoring());
     }
@@ -375,7 +410,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     private void noteIfDepot(Link link) {
         if (env.isDepot() && link.role() == Role.DEPOT) {
-            knownDepots.note(link.name(), link.version(), table.isUp(link.name()));
+            boolean isLinked = table.sessions().stream()
+                    .anyMatch(session ->
+                            session.isDepot() && session.link().name().equals(link.name()));
+            knownDepots.note(link.holder(), link.version(), isLinked);
         }
     }
 
@@ -389,6 +427,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     private void publish() {
         table.sessions().forEach(Session::updateDeadlines);
-        stateTracker.publish(table.withoutNeighbours(), dialler, local.isSavedAsRestoring());
+        stateTracker.publish(around, local.isSavedAsRestoring());
     }
 }

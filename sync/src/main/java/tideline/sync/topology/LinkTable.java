@@ -65,12 +65,14 @@ final class LinkTable {
     void add(Session session) {
         byLink.put(session.link(), session);
         sessions = Stream.concat(sessions.stream(), Stream.of(session)).toList();
+        markSuperseded(session.link().name());
     }
 
     void remove(Link link) {
         links.remove(link);
         if (byLink.remove(link) instanceof Session closed) {
             sessions = sessions.stream().filter(session -> session != closed).toList();
+            markSuperseded(link.name());
         }
     }
 
@@ -102,6 +104,13 @@ final class LinkTable {
             }
         }
         return true;
+    }
+
+    private void markSuperseded(String name) {
+        List<Session> namesakes = sessions.stream()
+                .filter(session -> session.link().name().equals(name))
+                .toList();
+        namesakes.forEach(session -> session.supersede(session != namesakes.getLast()));
     }
 
     private static boolean isSameInstance(@Nullable Hello one, @Nullable Hello other) {

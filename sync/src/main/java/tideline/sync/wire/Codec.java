@@ -31,6 +31,7 @@ import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
+import tideline.sync.wire.Message.GapNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
@@ -203,6 +204,7 @@ public final class Codec {
             case ReportWanted m -> m.held().writeTo(out.oneByte('w'));
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
+            case GapNews m -> GapCodec.write(m, sent.last, out.oneByte('G'));
             case End m -> out.oneByte('E').varLong(m.stream());
         }
         List<byte[]> parts = new ArrayList<>(payload);
@@ -254,6 +256,7 @@ public final class Codec {
             case 'w' -> new ReportWanted(Edition.readFrom(in));
             case '.' -> new SnapshotSent(count(in));
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
+            case 'G' -> GapCodec.read(received.last, in);
             case 'E' -> new End(count(in));
             default -> throw new MalformedException("unknown kind of message");
         };

@@ -49,6 +49,8 @@ public sealed interface Message {
     /**
      * The sender's newest map.
      *
+     * @param restoring whether the receiver must not take this map for all that it has to restore: the sender is restoring
+     *     itself, or is a depot that is offline or behind another that it is linked to
      * @param urgent whether the receiver is behind from the moment it hears this, rather than after the usual grace
      * @param needsSnapshot whether the receiver was below the sender's cutoff when it last sent its own map
      */
@@ -81,7 +83,7 @@ public sealed interface Message {
     /**
      * The part of a heartbeat that is sent at once when it changes.
      *
-     * @param cutOff whether the sender has peers, and no link to a depot
+     * @param cutOff whether the sender has peers or fellows, and no link to a depot
      * @param wantsStream a link carries writes, both ways, if either end wants it to
      * @param newFleetRadius every depot within this many links of the sender is restoring, and has heard from its peers
      * @param root a hash of the name at the top of the sender's tree
@@ -93,6 +95,38 @@ public sealed interface Message {
             List<UpstreamLag> lags,
             int newFleetRadius,
             int root) {}
+
+    /** About writes that one end or the other knows itself to lack. */
+    sealed interface GapNews extends Message {}
+
+    /** What the position in the last heartbeat stood for. It goes to a train that is late, and may outlive the link there. */
+    @Since(4)
+    record MapAtHeartbeat(ClockMap map) implements GapNews {}
+
+    /** Between depots: the writes that the sender is late for, of which its heartbeats' lags name only a few. */
+    @Since(4)
+    record Overdue(ClockMap map) implements GapNews {}
+
+    /** From the next heartbeat on, all the sender's lags are for these depots, which are no longer linked. Often empty. */
+    @Since(4)
+    record AbsentDepots(List<String> names) implements GapNews {}
+
+    /** The depots that the sender knows of. A train keeps its depot's, and gives them to a depot that is restoring. */
+    @Since(4)
+    record Fellows(List<String> depots) implements GapNews {}
+
+    /** To a depot: the peers whose writes the sender is waiting for, and that it has no link to. */
+    @Since(4)
+    record Awaiting(List<Run> runs) implements GapNews {
+        public static final int MOST_RUNS = 64;
+
+        /** @param instance as in its {@link Hello} */
+        public record Run(String name, long instance) {}
+    }
+
+    /** That peer is retired, or has come back and owes this depot nothing. */
+    @Since(4)
+    record LetOff(Awaiting.Run run) implements GapNews {}
 
     /** Part of a check that two replicas show the same records. A link has one at a time in each direction. */
     sealed interface Comparison extends Message {}

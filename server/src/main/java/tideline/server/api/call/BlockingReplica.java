@@ -28,6 +28,7 @@ import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
 
 /** The replica as a request's thread sees it: each call crosses to the loop, and blocks until there is an answer. */
@@ -97,6 +98,19 @@ public final class BlockingReplica {
 
     public Optional<FleetView.Retirement> retire(String name) throws IOException {
         return ask(() -> replica.retire(name));
+    }
+
+    public List<Wait> waitingFor() {
+        return replica.waitingFor();
+    }
+
+    /** See {@link Replica#acceptLoss}. */
+    public Optional<List<String>> acceptLoss(boolean isForced) throws IOException {
+        return ask(() -> replica.acceptLoss(isForced));
+    }
+
+    public boolean awaitLossAccepted(Duration timeout) throws IOException {
+        return awaitCondition(replica::whenLossAccepted, timeout, () -> false);
     }
 
     public ClockMaps maps() throws IOException {

@@ -57,6 +57,8 @@ final class Impostor implements Connection {
     private static final long[] WILD = {0, 1, 1, 2, 7, 100, Integer.MAX_VALUE, 1L << 32, (1L << 60) - 1, Long.MAX_VALUE
     };
 
+    static final String CERTIFICATE = "stolen";
+
     private final Fleet fleet;
     private final Machine victim;
     private final Loot loot;
@@ -122,6 +124,11 @@ final class Impostor implements Connection {
     @Override
     public String provenName() {
         return null;
+    }
+
+    @Override
+    public String certificate() {
+        return CERTIFICATE;
     }
 
     /** The last that it sent, as if it had been cut short. */

@@ -19,7 +19,7 @@ import tideline.simulator.world.Machine;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
 
-/** Whatever a peer sends to a live replica, it costs that link and no more: no crash, no wrong answer, no stall. */
+/** Whatever a peer sends to a live replica, it costs no crash and no wrong answer, and no stall once it is revoked. */
 class LinkFuzzTest {
     /** To search, run it with {@code JAZZER_FUZZ=1}. */
     @FuzzTest(maxDuration = "5m")
@@ -60,6 +60,8 @@ class LinkFuzzTest {
             depot.status();
         }
 
+        // What it claimed is waited for, as an honest peer's would be, but not beyond this.
+        fleet.revoke(Impostor.CERTIFICATE);
         fleet.clients().write(depot, 1);
         fleet.convergeWithNothingLost();
     }

@@ -170,7 +170,7 @@ class StatesTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotWithdrawsWhatItLacksWhenThatLinkDrops() {
+    void aTrainIsOfflineOnceItsDepotHasLostTheLinkThatOwedItABacklog() {
         List<Machine> depots = addDepots(2);
         Machine train = fleet.addTrain("train-1", "depot-2");
         fleet.converge();
@@ -180,7 +180,7 @@ class StatesTest extends Script {
         fleet.network().isolate(depots.get(0));
         fleet.runFor(ofSeconds(13));
 
-        assertEquals(CURRENT, train.state());
+        assertEquals(OFFLINE, train.state());
         assertTrue(train.status().depotCutOff());
     }
 

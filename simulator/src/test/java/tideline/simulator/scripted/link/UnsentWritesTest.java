@@ -11,7 +11,6 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
-import tideline.sync.model.ReplicaState;
 
 /** An operator who reads that no write is unsent may wipe the disk, and the log may drop what is not counted. */
 class UnsentWritesTest extends Yard {
@@ -38,7 +37,8 @@ class UnsentWritesTest extends Yard {
         fleet.runUntil(() -> train.status().unsentWrites() == 100);
         fleet.runUntil(() -> snapshotsInstalled() > 0);
         train.slowDown(Lane.COMMIT, 0);
-        fleet.runUntil(() -> train.state() == ReplicaState.CURRENT);
+        fleet.runUntil(() -> train.shown().containsAll(witness.shown()));
+        fleet.runFor(ofSeconds(2));
 
         assertEquals(0, survivor.held().size());
         assertEquals(100, train.status().unsentWrites(), fleet::toString);

@@ -206,7 +206,8 @@ class IdentityTest extends Script {
     void soIsOneThatHasNewSettingsTooButAnswersWhereItAlwaysDid() {
         train.cutPower();
         fleet.scrap(depot);
-        Machine replacement = fleet.add(new ReplicaSettings("depot-1", Role.DEPOT, "new-port", List.of(), null));
+        Machine replacement =
+                fleet.add(new ReplicaSettings("depot-1", Role.DEPOT, "new-port", List.of(), null).withNewFleet(true));
         fleet.forward("depot-1", replacement);
         fleet.runUntil(replacement::isUp);
         save(replacement, 3);
@@ -222,7 +223,8 @@ class IdentityTest extends Script {
         DiskImage trainsDisk = train.backUp();
         fleet.scrap(train);
         fleet.scrap(depot);
-        Machine namesake = fleet.add(new ReplicaSettings("depot-1", Role.DEPOT, "elsewhere", List.of(), null));
+        Machine namesake =
+                fleet.add(new ReplicaSettings("depot-1", Role.DEPOT, "elsewhere", List.of(), null).withNewFleet(true));
         fleet.runUntil(namesake::isUp);
         save(namesake, 3);
 

@@ -3,14 +3,13 @@ package tideline.simulator.scripted.topology;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
+import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
-import tideline.sync.model.ReplicaSettings;
 
 /** A depot that no peer line names is known to the others only because it has dialled them. */
 class AbsentFellowTest extends Script {
@@ -19,10 +18,13 @@ class AbsentFellowTest extends Script {
         Machine depot = fleet.addDepot("depot-1");
         Machine fellow = fleet.addDepot("depot-2", "depot-1");
         restartUntilForgotten(depot, fellow);
+        assertEquals(OFFLINE, depot.state());
+
+        fleet.retire("depot-2", depot);
         finish();
     }
 
-    /** A depot that lists only a scrapped peer is rightly offline, until its operator takes that peer off the list. */
+    /** A depot that lists only a scrapped peer is rightly offline, until its operator retires that peer. */
     @RepeatedTest(SEEDS)
     void aScrappedFellowThatIsStillListedIsForgottenToo() {
         List<Machine> depots = addDepots(2);
@@ -36,10 +38,10 @@ class AbsentFellowTest extends Script {
             assertEquals(0, machine.status().unsentWrites(), fleet::toString);
         }
         assertEquals(OFFLINE, depot.state());
-        assertEquals(CURRENT, train.state());
+        assertEquals(RESTORING, train.state(), "an offline depot cannot vouch for what its damaged log held");
         assertTrue(train.status().depotCutOff(), fleet::toString);
 
-        depot.restartWith(withNoPeers(depot.settings()));
+        fleet.retire("depot-2", depot);
         finish();
     }
 
@@ -70,11 +72,6 @@ class AbsentFellowTest extends Script {
 
         assertTrue(train.status().depotCutOff(), fleet::toString);
         finish();
-    }
-
-    private static ReplicaSettings withNoPeers(ReplicaSettings old) {
-        return new ReplicaSettings(old.name(), old.role(), old.address(), List.of(), old.fleet())
-                .withTuning(old.tuning());
     }
 
     private void restartUntilForgotten(Machine depot, Machine fellow) {

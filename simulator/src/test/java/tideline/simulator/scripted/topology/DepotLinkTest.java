@@ -348,9 +348,10 @@ class DepotLinkTest extends Script {
         WriteSet backlog = fleet.clients().saved();
         storm.cap("depot-1", Storm.DEPOT_RATE);
 
-        returnTogether();
+        storm.bringBack(trains, 1_000);
+        fleet.runUntil(() -> trains.stream().allMatch(train -> train.shown().containsAll(backlog)));
 
-        assertTrue(trains.stream().allMatch(train -> train.shown().containsAll(backlog)));
+        assertFalse(wasReported(ReplicaEvent.SentOn.class));
     }
 
     @RepeatedTest(1)

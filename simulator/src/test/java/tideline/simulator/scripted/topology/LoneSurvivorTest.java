@@ -19,7 +19,7 @@ class LoneSurvivorTest extends Yard {
         fleet.converge();
         fleet.scrap(spoke);
         fleet.runFor(ofSeconds(20));
-        hub.execute(() -> hub.replica().retire("depot-2"));
+        fleet.retire("depot-2", hub);
 
         fleet.runFor(BEYOND_RETENTION.multipliedBy(5));
 

@@ -1,0 +1,38 @@
+package tideline.server.api.admin;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.http.Problem;
+import tideline.server.http.Response;
+import tideline.sync.model.ReplicaState;
+
+/** The call with which an operator ends a wait for writes that are gone. */
+public record AcceptLossCall(BlockingReplica replica) {
+    private static final Duration SAVING = Duration.ofSeconds(10);
+
+    /** @param saved false if the disk is full or slow, so that a restart now would bring the wait back */
+    public record Accepted(List<String> givenUp, boolean saved, ReplicaState state) {}
+
+    public Response accept(Call call) throws IOException {
+        List<String> givenUp = replica.acceptLoss(isForced(call))
+                .orElseThrow(() -> new Problem(
+                        409,
+                        "Intact writes wait in salvage/. Stop the replica, keep what 'tideline salvage' prints, and try"
+                                + " again; or else force it."));
+        var accepted = new Accepted(givenUp, replica.awaitLossAccepted(SAVING), replica.state());
+        return JsonOutput.object(200, json -> JsonOutput.writeMembers(json, accepted));
+    }
+
+    private static boolean isForced(Call call) {
+        return switch (call.parameter("force")) {
+            case null -> false;
+            case "false" -> false;
+            case "true" -> true;
+            default -> throw Problem.badRequest("'force' is true or false.");
+        };
+    }
+}

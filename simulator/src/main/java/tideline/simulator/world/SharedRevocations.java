@@ -1,0 +1,35 @@
+package tideline.simulator.world;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tideline.sync.host.Revocations;
+
+/** Revoked certificates that all of a fleet knows, so that no list need cross a link. */
+final class SharedRevocations implements Revocations {
+    private final Set<String> certificates = new HashSet<>();
+
+    void add(String certificate) {
+        certificates.add(certificate);
+    }
+
+    @Override
+    public boolean isRevoked(String certificate) {
+        return certificates.contains(certificate);
+    }
+
+    @Override
+    public long digest() {
+        return 0;
+    }
+
+    @Override
+    public List<byte[]> lists() {
+        return List.of();
+    }
+
+    @Override
+    public boolean merge(String peer, List<byte[]> lists) {
+        return false;
+    }
+}

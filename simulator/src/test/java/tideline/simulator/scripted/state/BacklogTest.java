@@ -1,0 +1,142 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tideline.sync.model.ReplicaState.CATCHING_UP;
+import static tideline.sync.model.ReplicaState.CURRENT;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.world.Machine;
+
+/** A replica that has been told of a backlog is not current until it holds it, whatever becomes of the link. */
+class BacklogTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void halfABacklogKeepsAnIslandAndItsTrainsCatchingUpAcrossARestart() {
+        List<Machine> depots = addChain(3);
+        Machine train = fleet.addTrain("train-1", "depot-3");
+        fleet.converge();
+        cutShort(depots.get(0), depots.get(1));
+        fleet.runFor(ofSeconds(1));
+
+        stay(CATCHING_UP, BEYOND_RETENTION, depots.get(1), depots.get(2), train);
+        depots.get(1).cutPower();
+        depots.get(1).start();
+        fleet.runFor(ofSeconds(15));
+        stay(CATCHING_UP, ofSeconds(10), depots.get(1), depots.get(2), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainTakesItsDebtToTheNextDepot() {
+        List<Machine> depots = addDepots(3);
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        cutShort(depots.get(0), train);
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        fleet.runFor(ofSeconds(1));
+
+        stay(CATCHING_UP, BEYOND_RETENTION, train);
+        finish();
+    }
+
+    /** Heartbeats name positions in the depot's log, which mean nothing at another depot. */
+    @RepeatedTest(SEEDS)
+    void soDoesOneThatFellBehindOnALinkWhichWasUpAllAlong() {
+        List<Machine> depots = addDepots(3);
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        become(CURRENT, train);
+        depots.subList(1, 3).forEach(other -> fleet.network().separate(depots.get(0), other));
+        train.leaveRoomFor(0);
+        saveBacklog(depots.get(0));
+        fleet.runFor(ofSeconds(8));
+        fleet.network().separate(train, depots.get(0));
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-2"));
+        fleet.runFor(ofSeconds(1));
+
+        stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+
+    /** The far depot is the root of a tree of its own, and has only a graft or a standby link to hear by. */
+    @RepeatedTest(SEEDS)
+    void aDepotInAnotherTreeStaysCatchingUpWhileNothingArrives() {
+        Machine source = fleet.addDepot("depot-1", "depot-3");
+        Machine far = fleet.addDepot("depot-2", "depot-3");
+        Machine middle = fleet.addDepot("depot-3", "depot-1", "depot-2");
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        middle.leaveRoomFor(0);
+        saveBacklog(source);
+        fleet.runFor(ofSeconds(15));
+
+        stay(CATCHING_UP, ofSeconds(100), far, train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void holdingTheOneWriteThatAStalledDepotNamesIsNotHoldingItsBacklog() {
+        List<Machine> depots = addChain(3);
+        Machine traveller = fleet.addTrain("traveller", "depot-1", "depot-3");
+        Machine train = fleet.addTrain("train-1", "depot-3");
+        Runnable travel = fleet.network().separate(traveller, depots.get(2));
+        become(CURRENT, traveller, train);
+        depots.get(1).leaveRoomFor(0);
+        saveBacklog(depots.get(0));
+        fleet.runFor(ofSeconds(20));
+        fleet.network().separate(traveller, depots.get(0));
+        travel.run();
+        runUntilCaughtUp(train);
+        save(depots.get(0), 1);
+        Runnable rejoin = fleet.network().separate(depots.get(1), depots.get(2));
+        fleet.runFor(ofSeconds(12));
+        rejoin.run();
+        fleet.runFor(ofSeconds(15));
+
+        stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void oneStalledDepotDoesNotMarkTheTrainsOfAWholeMesh() {
+        List<Machine> depots = addDepots(4);
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        depots.get(3).leaveRoomFor(0);
+        keepWriting(depots.get(0), depots.get(2));
+        fleet.runFor(ofSeconds(20));
+
+        assertEquals(CATCHING_UP, depots.get(3).state());
+        stay(CURRENT, ofSeconds(30), depots.get(0), depots.get(2), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatDiesUnderLoadIsOwedNothingEvenByATrainThatWasLate() {
+        List<Machine> depots = addDepots(4);
+        Machine dying = depots.getFirst();
+        Machine late = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Machine other = fleet.addTrain("train-2", "depot-3");
+        Runnable arrive = fleet.network().separate(late, depots.get(1));
+        become(CURRENT, late, other);
+        late.leaveRoomFor(0);
+        keepWriting(dying, depots.get(2));
+        writeEvery(Duration.ofMillis(100));
+        fleet.runFor(ofSeconds(12));
+        assertEquals(CATCHING_UP, late.state());
+        depots.subList(1, 4).forEach(fellow -> fleet.network().separate(dying, fellow));
+        fleet.runFor(ofSeconds(2));
+        keepWriting(depots.get(2));
+        fleet.scrap(dying);
+        late.freeDisk();
+        arrive.run();
+        fleet.runFor(ofSeconds(15));
+
+        become(CURRENT, depots.get(1), depots.get(2), depots.get(3), late, other);
+    }
+}

@@ -1,0 +1,124 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.RESTORING;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ReplicaEvent;
+
+/** Whose word ends restoring, and whose does not. */
+class RestoringTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void anEmptyTrainDoesNotTakeTheWordOfADepotThatIsBehind() {
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        depots.get(1).leaveRoomFor(0);
+        saveBacklog(depots.get(0));
+        fleet.runFor(ofSeconds(8));
+
+        wipe(train);
+
+        stay(RESTORING, ofSeconds(40), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norOfOneThatIsOffline() {
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        fleet.network().isolate(depots.get(0));
+        fleet.runFor(ofSeconds(12));
+
+        wipe(train);
+
+        stay(RESTORING, ofSeconds(40), train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLoneDepotOnANewDiskWaitsForATrainAndForAllThatItHas() {
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        saveBacklog(train);
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+
+        wipe(depot);
+        Machine newcomer = fleet.addTrain("train-2", "depot-1");
+        stay(RESTORING, ofSeconds(20), depot);
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        exit.run();
+        runUntilMidDelta(depot);
+        fleet.network().isolate(train);
+
+        stay(RESTORING, ofSeconds(30), depot, newcomer);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aHubOnANewDiskAlsoWaitsForTheDepotsThatItsTrainNames() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(2));
+        fleet.network().isolate(spoke);
+        save(spoke, 5);
+
+        wipe(hub);
+
+        stay(RESTORING, BEYOND_RETENTION, hub);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void emptyDepotsFoundNoFleetBesideATrainThatHasTheData() {
+        List<Machine> depots = addChain(3);
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        saveBacklog(train);
+        fleet.converge();
+        WriteSet all = fleet.clients().saved();
+        fleet.network().setRoute(depots.get(1), train, NetworkRoute.slow(1));
+
+        depots.forEach(this::wipe);
+
+        fleet.runUntil(() -> {
+            depots.forEach(depot ->
+                    assertTrue(depot.state() == RESTORING || depot.shown().containsAll(all), fleet::toString));
+            return depots.stream().noneMatch(depot -> depot.state() == RESTORING);
+        });
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedTrainWaitsAcrossARestartForTheWritesThatItsNeighbourHolds() {
+        Machine depot = fleet.addDepot("depot-1");
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine train = trains.getFirst();
+        Machine neighbour = trains.getLast();
+        fleet.network().separate(depot, neighbour);
+        Runnable arrive = fleet.network().separate(depot, train);
+        saveBacklog(train);
+        runUntilCaughtUp(neighbour);
+        fleet.network().setRoute(train, neighbour, NetworkRoute.slow(1));
+        wipe(train);
+        arrive.run();
+        fleet.runUntil(() -> wasReported(ReplicaEvent.OldDisk.class));
+        fleet.network().separate(train, neighbour);
+        fleet.runFor(ofSeconds(2));
+        train.cutPower();
+        train.start();
+
+        stay(RESTORING, BEYOND_RETENTION, train);
+        finish();
+    }
+}

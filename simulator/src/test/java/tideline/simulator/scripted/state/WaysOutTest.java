@@ -1,0 +1,206 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CATCHING_UP;
+import static tideline.sync.model.ReplicaState.CURRENT;
+import static tideline.sync.model.ReplicaState.OFFLINE;
+import static tideline.sync.model.ReplicaState.RESTORING;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.world.Machine;
+import tideline.sync.metadata.ReplicaMetadata;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Wait;
+
+/** The opposite fault: no wait may last for ever. It ends by itself where it can, and otherwise by one command. */
+class WaysOutTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void aNewFleetStartsWithTheFlagOnOneDepotAndSaysSoWithoutIt() {
+        List<Machine> depots = addChain(3);
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        Machine founder = depots.getLast();
+        fleet.foundAt(train);
+        fleet.runFor(ofSeconds(1));
+        save(train, 5);
+        stay(RESTORING, ofSeconds(30), founder, train);
+        assertEquals(Wait.forSoundReplica(), founder.status().waitingFor().getFirst());
+        assertTrue(wasReported(ReplicaEvent.Waiting.class));
+
+        fleet.network().isolate(founder);
+        founder.restartWith(founder.settings().withNewFleet(true));
+        fleet.runFor(ofSeconds(1));
+        founder.restartWith(founder.settings().withNewFleet(false));
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void onAFolderThatBelongsToAFleetTheFlagOnlyWarns() {
+        Machine depot = fleet.addDepot("depot-1");
+        fleet.converge();
+        save(depot, 5);
+        fleet.runFor(ofSeconds(1));
+        depot.kill();
+        ReplicaMetadata.load(depot.disk()).forNewLog().save(depot.disk());
+
+        depot.start();
+
+        stay(RESTORING, ofSeconds(20), depot);
+        assertTrue(wasReported(ReplicaEvent.NewFleetIgnored.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFleetWithNoSoundReplicaLeftTakesOneCommand() {
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        fleet.machines().forEach(this::wipe);
+        stay(RESTORING, ofSeconds(30), depots.get(0), depots.get(1), train);
+
+        depots.getFirst().acceptLoss();
+
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void acceptingTheLossOfABacklogFreesThoseWhoWaitBehindAndOutlastsARestart() {
+        List<Machine> depots = addDepots(4);
+        Machine train = fleet.addTrain("train-1", "depot-4");
+        fleet.converge();
+        cutShort(depots.get(0), depots.get(1));
+        fleet.scrap(depots.get(0));
+        fleet.runFor(ofSeconds(15));
+        assertEquals(
+                List.of(Wait.forBacklog("depot-1")),
+                depots.get(1).status().waitingFor().subList(0, 1));
+        assertEquals("depot-1", train.status().waitingFor().getFirst().peer());
+
+        depots.get(1).acceptLoss();
+        fleet.runFor(ofSeconds(1));
+        depots.get(1).cutPower();
+
+        fleet.converge();
+        assertTrue(wasReported(ReplicaEvent.LossAccepted.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aNewTrainIsRestoredByADepotThatOnlyADeadOneOwes() {
+        List<Machine> depots = addDepots(3);
+        fleet.converge();
+        cutShort(depots.get(0), depots.get(1));
+        fleet.scrap(depots.get(0));
+        keepWriting(depots.get(2));
+
+        become(CATCHING_UP, fleet.addTrain("train-1", "depot-2"), fleet.addTrain("train-2", "depot-3"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void retiringADepotAnywhereEndsEveryWaitForIt() {
+        List<Machine> depots = addDepots(3);
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        cutShort(depots.get(0), train);
+        fleet.scrap(depots.get(0));
+        arrive.run();
+        fleet.runFor(ofSeconds(20));
+        assertEquals(CATCHING_UP, train.state());
+
+        fleet.retire("depot-1", depots.get(2));
+
+        become(CURRENT, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRetiredDepotIsNoLongerAPeerEvenAfterARestart() {
+        List<Machine> depots = addDepots(2);
+        Machine survivor = depots.getLast();
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        fleet.runFor(ofSeconds(3));
+        fleet.scrap(depots.getFirst());
+        become(OFFLINE, survivor, train);
+
+        fleet.retire("depot-1", survivor);
+        become(CURRENT, survivor, train);
+        fleet.runFor(ofSeconds(1));
+        survivor.kill();
+        survivor.start();
+
+        become(CURRENT, survivor, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aHubOnANewDiskCanRetireADepotThatItHasOnlyHeardOf() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(2));
+        fleet.scrap(spoke);
+        wipe(hub);
+        fleet.runFor(ofSeconds(20));
+        assertTrue(hub.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
+
+        fleet.retire("depot-2", hub);
+
+        finish();
+    }
+
+    /** The train never meets that depot again, and nor does its present one. */
+    @RepeatedTest(SEEDS)
+    void aTrainIsLetOffOnceTheDepotThatCutItShortIsBackOnANewDisk() {
+        List<Machine> depots = addChain(3);
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-3");
+        fleet.converge();
+        Runnable arrive = fleet.network().separate(train, depots.get(2));
+        cutShort(depots.get(0), train);
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-3"));
+
+        wipe(depots.get(0));
+        fleet.network().heal();
+        fleet.network().separate(train, depots.get(0));
+
+        become(CURRENT, train, depots.get(0));
+        assertFalse(train.shown().containsAll(fleet.clients().saved()));
+    }
+
+    /** Its old link has yet to time out, and is still overdue. */
+    @RepeatedTest(SEEDS)
+    void soIsADepotWhoseFellowIsBackOnANewDiskAtOnce() {
+        List<Machine> depots = addDepots(2);
+        fleet.converge();
+        depots.get(1).leaveRoomFor(0);
+        saveBacklog(depots.get(0));
+        fleet.runFor(ofSeconds(8));
+
+        wipe(depots.get(0));
+
+        fleet.converge();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatWasSeededFromAFellowDoesNotWaitForItself() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(2));
+        spoke.restore(hub.backUp());
+        fleet.network().isolate(spoke);
+        spoke.start();
+        fleet.runFor(ofSeconds(20));
+
+        assertFalse(spoke.status().waitingFor().contains(Wait.forDepot("depot-2")), fleet::toString);
+        assertEquals(
+                List.of(),
+                spoke.status().absent().stream()
+                        .filter(absent -> absent.peer().equals("depot-2"))
+                        .toList());
+        finish();
+    }
+}

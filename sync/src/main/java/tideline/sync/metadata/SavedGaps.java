@@ -1,0 +1,44 @@
+package tideline.sync.metadata;
+
+import java.util.List;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.ClockMap;
+
+/**
+ * What a replica knows that it lacks, as it is saved in the {@link ReplicaMetadata}.
+ *
+ * @param newFleet whether it was given {@code --new-fleet}, and has yet to found one
+ * @param forgiven lost writes that an operator has given up
+ */
+public record SavedGaps(Doubt doubt, boolean newFleet, List<Claim> claims, ClockMap forgiven) {
+    public static final SavedGaps NONE = new SavedGaps(Doubt.NONE, false, List.of(), ClockMap.EMPTY);
+
+    /** Why a disk may lack writes that no claim names. From the least to the worst, and saved by their ordinals. */
+    public enum Doubt {
+        NONE,
+        /** Its log was set aside, and so can still tell what it held. */
+        DAMAGED,
+        /** It was empty, restored or copied. */
+        UNKNOWN
+    }
+
+    /** Such a disk may be far older than its fleet, so it does not keep the leave to found one. */
+    public SavedGaps doubting(Doubt least) {
+        return new SavedGaps(
+                least.compareTo(doubt) > 0 ? least : doubt, newFleet && least != Doubt.UNKNOWN, claims, forgiven);
+    }
+
+    void writeTo(ByteWriter out) {
+        out.oneByte(doubt.ordinal()).bool(newFleet).list(claims, Claim::writeTo);
+        forgiven.writeTo(out);
+    }
+
+    static SavedGaps readFrom(ByteReader in) {
+        return new SavedGaps(
+                Doubt.values()[(int) in.upTo(Doubt.values().length - 1)],
+                in.bool(),
+                in.list(Claim::readFrom),
+                ClockMap.readFrom(in));
+    }
+}

@@ -1,0 +1,96 @@
+package tideline.sync.model;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that keeps a replica from being current, and that may not end by itself.
+ *
+ * @param peer whom it is waiting for, if it knows
+ * @param message for people, with the ways out
+ */
+public record Wait(Reason reason, @Nullable String peer, String message) {
+    private static final String ACCEPT_LOSS = "'tideline accept-loss'";
+
+    public enum Reason {
+        SOUND_REPLICA,
+        DEPOT,
+        BACKLOG,
+        OWN_WRITES,
+        LOST_WRITES;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    public static Wait forSoundDepot() {
+        return new Wait(
+                Reason.SOUND_REPLICA,
+                null,
+                "its disk may lack writes, so it must catch up from a depot that is not restoring, offline or behind");
+    }
+
+    public static Wait forSoundReplica() {
+        return new Wait(
+                Reason.SOUND_REPLICA,
+                null,
+                "its disk may lack writes, so it must catch up from a replica that is not restoring. If this is a new"
+                        + " fleet, start one of its depots with --new-fleet. If no sound replica is left, run "
+                        + ACCEPT_LOSS + " here");
+    }
+
+    public static Wait forFounding() {
+        return new Wait(
+                Reason.SOUND_REPLICA, null, "it founds the fleet once every depot has answered, and is restoring too");
+    }
+
+    public static Wait forDepot(String name) {
+        return new Wait(
+                Reason.DEPOT,
+                name,
+                "no link to the depot %s. If that is gone for good, run 'tideline fleet --retire %s' on a depot"
+                        .formatted(name, name));
+    }
+
+    public static Wait forBacklog(String holder) {
+        return new Wait(Reason.BACKLOG, holder, "it lacks writes that " + holder + " holds. " + waysOut(holder));
+    }
+
+    public static Wait forOwnWrites(String holder) {
+        return new Wait(
+                Reason.OWN_WRITES, holder, "it lacks writes of its own that " + holder + " holds. " + waysOut(holder));
+    }
+
+    public static Wait forLostWrites() {
+        return new Wait(
+                Reason.LOST_WRITES,
+                null,
+                "damage has cost it writes that no linked replica holds. If none that is away has them, keep what"
+                        + " 'tideline salvage' prints, and run " + ACCEPT_LOSS + " here");
+    }
+
+    /** @param depot a linked one, which is waiting for the holder, or for another that is */
+    public static Wait behind(String depot, String holder) {
+        return new Wait(
+                Reason.BACKLOG,
+                holder,
+                "%s lacks writes that %s holds. If that is gone for good, run 'tideline fleet --retire %s' on a depot"
+                        .formatted(depot, holder, holder));
+    }
+
+    public static Wait behindRestoring(String depot) {
+        return new Wait(Reason.DEPOT, depot, depot + " is restoring, and its own status says why");
+    }
+
+    public static Wait behindCutOff(String depot) {
+        return new Wait(
+                Reason.DEPOT, depot, depot + " is cut off from the other depots, and its own status names them");
+    }
+
+    private static String waysOut(String holder) {
+        return "If that is gone for good, run 'tideline fleet --retire %s' on a depot, or %s here"
+                .formatted(holder, ACCEPT_LOSS);
+    }
+}

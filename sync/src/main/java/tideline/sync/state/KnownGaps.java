@@ -1,0 +1,239 @@
+package tideline.sync.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.sync.commit.TrackedMap;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.Claim;
+import tideline.sync.metadata.Claim.Holder;
+import tideline.sync.metadata.Claim.Kind;
+import tideline.sync.metadata.SavedGaps;
+import tideline.sync.metadata.SavedGaps.Doubt;
+import tideline.sync.wire.UpstreamLag;
+
+/**
+ * The one account of what this replica knows that it lacks, and why. It outlives links and restarts. A claim ends when
+ * its writes are readable, or when whoever made it turns out not to have them, and never by a timer.
+ * journal/known-gaps.md has the reasons.
+ */
+public final class KnownGaps {
+    /** A writer has one head, and another for each fork. More can only be made up. */
+    private static final int MOST_OWN_HEADS = 64;
+
+    /** All of a depot's trains may return at once, and say much the same. */
+    private static final int MOST_ALIKE = 16;
+
+    private static final int MOST_CLAIMS = 1_024;
+
+    private final class Entry {
+        final Claim claim;
+        int firstUnreadable;
+
+        Entry(Claim claim) {
+            this.claim = claim;
+        }
+
+        boolean isOpen() {
+            firstUnreadable = readable.firstMissing(claim.writes(), firstUnreadable);
+            return firstUnreadable < claim.writes().size();
+        }
+
+        boolean is(Kind kind) {
+            return claim.kind() == kind;
+        }
+
+        boolean isBy(String name) {
+            return claim.holder().name().equals(name);
+        }
+    }
+
+    private final Environment env;
+    private final TrackedMap readable;
+
+    /** One of the kind {@code OWN} stays until restoring ends, since it is also the evidence that the disk is old. */
+    private final List<Entry> entries = new ArrayList<>();
+
+    private Doubt doubt;
+    private boolean newFleet;
+    private ClockMap forgiven;
+    private long revision;
+
+    public KnownGaps(Environment env, TrackedMap readable, SavedGaps saved) {
+        this.env = env;
+        this.readable = readable;
+        doubt = saved.doubt();
+        newFleet = saved.newFleet();
+        forgiven = saved.forgiven();
+        saved.claims().stream()
+                .filter(claim -> !claim.holder().name().equals(env.name()))
+                .forEach(claim -> entries.add(new Entry(claim)));
+        crossOff();
+    }
+
+    public SavedGaps saved() {
+        return new SavedGaps(
+                doubt, newFleet, entries.stream().map(entry -> entry.claim).toList(), forgiven);
+    }
+
+    /** Grows with each change that should be saved at once. */
+    public long revision() {
+        return revision;
+    }
+
+    /** Whether a crash now must bring the replica back as restoring. */
+    public boolean needsRestoring() {
+        return doubt != Doubt.NONE || entries.stream().anyMatch(entry -> entry.is(Kind.OWN) || entry.is(Kind.LOST));
+    }
+
+    /**
+     * What a peer says as its link comes up replaces all that it said before.
+     *
+     * @param own this replica's writes that the peer holds
+     * @return whether this replica lacks any of those
+     */
+    public boolean onLinkUp(Holder peer, ClockMap own) {
+        letOff(peer.name());
+        // Those that are logged will be readable in a moment, and say nothing against the disk.
+        boolean isOld = !env.causalContext(env.newest()).covers(own);
+        if (isOld) {
+            ClockMap lacked = ClockMap.of(unreadable(own).limit(MOST_OWN_HEADS).toList());
+            boolean addsNothing = count(Kind.OWN) >= MOST_ALIKE
+                    && entries.stream()
+                            .anyMatch(entry -> entry.is(Kind.OWN)
+                                    && lacked.notPlainlyIn(entry.claim.writes()).isEmpty());
+            if (!addsNothing) {
+                put(new Claim(Kind.OWN, peer, lacked));
+            }
+        }
+        return isOld;
+    }
+
+    /** The claims of this peer lapse. That the disk was old stays true. */
+    public void letOff(String name) {
+        for (Entry entry : List.copyOf(entries)) {
+            if (entry.isBy(name) && entry.is(Kind.OWN)) {
+                put(new Claim(Kind.OWN, entry.claim.holder(), ClockMap.EMPTY));
+            }
+        }
+        remove(entry -> entry.isBy(name) && !entry.is(Kind.OWN));
+    }
+
+    /** The claims whose writes are not all readable yet. */
+    public List<Claim> open() {
+        return entries.stream().filter(Entry::isOpen).map(entry -> entry.claim).toList();
+    }
+
+    Doubt doubt() {
+        return doubt;
+    }
+
+    /** Whether it may lack more than its own disk can tell. */
+    boolean mayBeOld() {
+        return doubt == Doubt.UNKNOWN || count(Kind.OWN) > 0;
+    }
+
+    boolean mayFound() {
+        return newFleet;
+    }
+
+    void allowFounding() {
+        newFleet = true;
+        revision++;
+    }
+
+    /** A later backlog of one link includes the earlier. */
+    void onBacklog(Kind kind, Holder peer, ClockMap map) {
+        if (readable.firstMissing(map, 0) < map.size() && (kind == Kind.BACKLOG || count(kind) < MOST_ALIKE)) {
+            put(new Claim(kind, peer, ClockMap.of(unreadable(map).toList())));
+        }
+    }
+
+    /** This replica's own disk says that it once held these. */
+    void onLost(ClockMap writes) {
+        List<Tag> lost = new ArrayList<>(unreadable(unforgiven(writes)).toList());
+        ClockMap before = lost();
+        if (!ClockMap.of(lost).notPlainlyIn(before).isEmpty()) {
+            lost.addAll(before.heads());
+            put(new Claim(Kind.LOST, Holder.OWN_DISK, ClockMap.of(lost)));
+            doubt = doubt == Doubt.NONE ? Doubt.DAMAGED : doubt;
+            revision++;
+        }
+    }
+
+    ClockMap unforgiven(ClockMap writes) {
+        return writes.notPlainlyIn(forgiven);
+    }
+
+    /** One write of an open claim that is not yet readable. */
+    Tag witnessOf(Claim claim) {
+        return unreadable(claim.writes()).findFirst().orElse(UpstreamLag.UNNAMED);
+    }
+
+    /** Drops the claims that have been met. */
+    void crossOff() {
+        remove(entry -> !entry.is(Kind.OWN) && !entry.isOpen());
+    }
+
+    /** Nothing that a peer said outlasts its revocation, not even the doubt that it cast on this disk. */
+    void dropRevoked() {
+        remove(entry -> env.host().revocations().isRevoked(entry.claim.holder().certificate()));
+    }
+
+    /** The depots' own backlogs stay, since they also bind a replica that is not restoring. */
+    void endRestoring() {
+        remove(entry -> !entry.is(Kind.BACKLOG));
+        doubt = Doubt.NONE;
+        newFleet = false;
+        revision++;
+    }
+
+    void dropTrainsBacklogs() {
+        remove(entry -> entry.is(Kind.TRAINS_BACKLOG));
+    }
+
+    void giveUp() {
+        forgiven = ClockMap.of(Stream.concat(forgiven.heads().stream(), lost().heads().stream())
+                .toList());
+        entries.clear();
+        endRestoring();
+    }
+
+    private ClockMap lost() {
+        return entries.stream()
+                .filter(entry -> entry.is(Kind.LOST))
+                .map(entry -> entry.claim.writes())
+                .findFirst()
+                .orElse(ClockMap.EMPTY);
+    }
+
+    private Stream<Tag> unreadable(ClockMap map) {
+        return map.heads().stream().filter(head -> !readable.covers(head));
+    }
+
+    private long count(Kind kind) {
+        return entries.stream().filter(entry -> entry.is(kind)).count();
+    }
+
+    /** A backlog that has only grown can wait for the next routine save. */
+    private void put(Claim claim) {
+        boolean replaces = entries.removeIf(
+                entry -> entry.is(claim.kind()) && entry.isBy(claim.holder().name()));
+        if (entries.size() < MOST_CLAIMS || claim.kind() == Kind.LOST) {
+            entries.add(new Entry(claim));
+        }
+        if (!replaces || claim.kind() == Kind.OWN) {
+            revision++;
+            env.changed();
+        }
+    }
+
+    private void remove(Predicate<Entry> isOver) {
+        if (entries.removeIf(isOver)) {
+            revision++;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package tideline.sync.state;
+
+import java.util.List;
+import tideline.sync.commit.Salvager;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.Claim;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.KnownDepots;
+import tideline.sync.metadata.SavedGaps.Doubt;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.Message.PeerStatus;
+
+/**
+ * Decides when restoring ends. The replica must hold all that it knows itself to lack, be level with its links, and have
+ * somebody's <em>word</em> that there is no more. That is a sound depot's. A depot with none in reach may take a sound
+ * train's, or an operator's that the fleet is new, or that of its own salvaged log.
+ */
+final class Restoration {
+    /** No chain of depots is longer, so by this radius every reachable depot has been counted. */
+    private static final int WHOLE_FLEET_RADIUS = 64;
+
+    private final Environment env;
+    private final KnownGaps gaps;
+    private final FleetMembership fleet;
+    private final KnownDepots depots;
+    private final Salvager salvager;
+    private int radius;
+    private boolean hasCaughtUp;
+
+    Restoration(Environment env, KnownGaps gaps, FleetMembership fleet, KnownDepots depots, Salvager salvager) {
+        this.env = env;
+        this.gaps = gaps;
+        this.fleet = fleet;
+        this.depots = depots;
+        this.salvager = salvager;
+    }
+
+    /** See {@link PeerStatus#newFleetRadius}. */
+    int radius() {
+        return radius;
+    }
+
+    /** Whether it has had all that its links will bring, though it may still lack writes that it knows of. */
+    boolean hasCaughtUp() {
+        return hasCaughtUp || !gaps.needsRestoring();
+    }
+
+    /** @param isRestoring what the replica is telling its peers */
+    void review(Surroundings around, boolean isRestoring) {
+        if (!isRestoring && !gaps.needsRestoring()) {
+            radius = 0;
+            hasCaughtUp = false;
+            return;
+        }
+        List<? extends LinkedPeer> linked = around.linked();
+        boolean hasHeardFromAll = env.isDepot() && around.unansweredPeers().isEmpty();
+        // A depot that knows of writes which it has lost knows that the fleet is not new. A train may bring them back.
+        radius = hasHeardFromAll && !knowsOfLoss() ? radiusAmong(linked) : 0;
+        if (!gaps.needsRestoring() || !linked.stream().allMatch(this::isLevel)) {
+            return;
+        }
+        boolean hasDepotsWord =
+                linked.stream().anyMatch(peer -> peer.isDepot() && peer.heard().hasGivenWord());
+        hasCaughtUp |= hasDepotsWord || (hasHeardFromAll && radiusAmong(linked) > 0);
+        if (hasDepotsWord) {
+            gaps.dropTrainsBacklogs();
+        }
+        if (gaps.open().isEmpty() && (hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around)))) {
+            if (!hasDepotsWord) {
+                fleet.found();
+            }
+            end();
+        }
+    }
+
+    void giveUp() {
+        if (env.isDepot()) {
+            fleet.found();
+        }
+        gaps.giveUp();
+        end();
+    }
+
+    /** Whether damage has left a gap that has yet to be filled, whether or not its writes can be named. */
+    boolean knowsOfLoss() {
+        return (gaps.doubt() != Doubt.NONE && !salvager.isComplete())
+                || gaps.open().stream().anyMatch(claim -> claim.kind() == Claim.Kind.LOST);
+    }
+
+    /** The depots that its folder or a train has named, and which may be sound for all that it knows. */
+    List<String> depotsOutOfReach(Surroundings around) {
+        List<String> inReach = around.depotsInReach();
+        return depots.names().stream().filter(name -> !inReach.contains(name)).toList();
+    }
+
+    private void end() {
+        gaps.endRestoring();
+        if (env.isDepot()) {
+            depots.forgetHearsay();
+        }
+    }
+
+    private boolean mayDoWithoutDepot(Surroundings around) {
+        if (gaps.mayFound()) {
+            return true;
+        }
+        int inReach = around.depotsInReach().size();
+        return depotsOutOfReach(around).isEmpty()
+                && (!gaps.mayBeOld()
+                        || around.linked().stream()
+                                .anyMatch(peer -> !peer.isDepot()
+                                        && peer.heard().hasGivenWord()
+                                        && !peer.mayKnowMoreDepotsThan(inReach)));
+    }
+
+    private boolean isLevel(LinkedPeer peer) {
+        return peer.heard().isLevel(env.nowMillis());
+    }
+
+    /** One more than the least of its neighbours', and 0 if any of them has something to restore from. */
+    private static int radiusAmong(List<? extends LinkedPeer> linked) {
+        int radius = WHOLE_FLEET_RADIUS;
+        for (LinkedPeer each : linked) {
+            if (each.isDepot()) {
+                if (!(each.heard().status() instanceof PeerStatus status) || status.state() != ReplicaState.RESTORING) {
+                    return 0;
+                }
+                radius = Math.min(radius, status.newFleetRadius() + 1);
+            }
+        }
+        return radius;
+    }
+}

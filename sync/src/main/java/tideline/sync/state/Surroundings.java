@@ -1,0 +1,44 @@
+package tideline.sync.state;
+
+import java.util.List;
+import tideline.sync.metadata.Claim;
+
+/** What the links say at this moment, as far as it bears on the state. */
+public interface Surroundings {
+    /** A link that is up. */
+    interface LinkedPeer {
+        Claim.Holder holder();
+
+        boolean isDepot();
+
+        PeerAnnouncements heard();
+
+        /** When any byte last came. */
+        long heardMillis();
+
+        /** Whether this replica must keep up with the positions that the peer announces, as well as with its maps. */
+        boolean isJudgedAsStreaming();
+
+        /** Whether a later link has the same name, so that this one is probably to a run that has ended. */
+        boolean isSuperseded();
+
+        /** Whether a train may know of more depots than so many, besides any that it has named. */
+        boolean mayKnowMoreDepotsThan(int count);
+    }
+
+    /** All but neighbours, whose word says nothing about the fleet. */
+    List<? extends LinkedPeer> linked();
+
+    /** Whether the settings list any peer, other than this replica itself and those that are retired. */
+    boolean hasPeers();
+
+    /** Those of them that are not linked, by name, or by address if none has answered there. */
+    List<String> unansweredPeers();
+
+    boolean isLinked(String name);
+
+    /** This depot, and those that it is linked to directly or through others. */
+    List<String> depotsInReach();
+
+    boolean isRetired(String name);
+}

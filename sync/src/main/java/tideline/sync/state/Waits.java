@@ -1,0 +1,71 @@
+package tideline.sync.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.Claim;
+import tideline.sync.metadata.KnownDepots;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Wait;
+import tideline.sync.state.Surroundings.LinkedPeer;
+import tideline.sync.wire.Message.PeerStatus;
+
+/** Tells an operator what a replica is waiting for. A backlog that is on its way is left to the links' own figures. */
+record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration restoration) {
+    private static final int MOST_LISTED = 20;
+
+    List<Wait> list(Surroundings around, boolean isOffline) {
+        List<Wait> waits = new ArrayList<>();
+        boolean lacksSoundDepot =
+                gaps.needsRestoring() && around.linked().stream().noneMatch(Waits::isSoundDepot);
+        if (restoration.knowsOfLoss() && (lacksSoundDepot || isAnyLost())) {
+            waits.add(Wait.forLostWrites());
+        } else if (gaps.needsRestoring() && !(restoration.hasCaughtUp() && !lacksSoundDepot)) {
+            waits.add(
+                    !env.isDepot() || !lacksSoundDepot
+                            ? Wait.forSoundDepot()
+                            : gaps.mayFound() ? Wait.forFounding() : Wait.forSoundReplica());
+        }
+        for (Claim claim : gaps.open()) {
+            String holder = claim.holder().name();
+            if (claim.kind() == Claim.Kind.OWN) {
+                waits.add(Wait.forOwnWrites(holder));
+            } else if (claim.kind() != Claim.Kind.LOST && !around.isLinked(holder)) {
+                waits.add(Wait.forBacklog(holder));
+            }
+        }
+        if (env.isDepot() && (lacksSoundDepot || isOffline)) {
+            Set<String> missing = new TreeSet<>(around.unansweredPeers());
+            missing.addAll(restoration.depotsOutOfReach(around));
+            missing.forEach(name -> waits.add(Wait.forDepot(name)));
+        }
+        around.linked().stream().filter(LinkedPeer::isDepot).forEach(depot -> addWaitsOf(depot, waits));
+        return waits.stream().distinct().limit(MOST_LISTED).toList();
+    }
+
+    private void addWaitsOf(LinkedPeer depot, List<Wait> waits) {
+        String name = depot.holder().name();
+        if (depot.isJudgedAsStreaming() && depot.heard().status() instanceof PeerStatus status) {
+            if (status.state() == ReplicaState.RESTORING) {
+                waits.add(Wait.behindRestoring(name));
+            } else if (!env.isDepot() && depot.heard().isCutOff()) {
+                waits.add(Wait.behindCutOff(name));
+            }
+        }
+        if (depot.isJudgedAsStreaming() || depot.heard().sharesLag()) {
+            depot.heard().absentDepots().forEach(holder -> waits.add(Wait.behind(name, holder)));
+        }
+    }
+
+    private boolean isAnyLost() {
+        return gaps.open().stream().anyMatch(claim -> claim.kind() == Claim.Kind.LOST);
+    }
+
+    private static boolean isSoundDepot(LinkedPeer peer) {
+        return peer.isDepot()
+                && peer.heard().status() instanceof PeerStatus status
+                && status.state() != ReplicaState.RESTORING;
+    }
+}

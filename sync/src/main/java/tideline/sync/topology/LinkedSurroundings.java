@@ -1,0 +1,73 @@
+package tideline.sync.topology;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tideline.sync.fleet.FleetTracker;
+import tideline.sync.host.Environment;
+import tideline.sync.link.Session;
+import tideline.sync.metadata.FleetMembership;
+import tideline.sync.state.Surroundings;
+import tideline.sync.wire.Message.Awaiting.Run;
+
+/**
+ * Answers for the open links, the configured peers and the view of the fleet together.
+ *
+ * @param fleetTracker null on a train
+ */
+record LinkedSurroundings(
+        Environment env,
+        LinkTable table,
+        Dialler dialler,
+        FleetMembership fleet,
+        @Nullable FleetTracker fleetTracker) implements Surroundings {
+    @Override
+    public List<Session> linked() {
+        return table.withoutNeighbours();
+    }
+
+    @Override
+    public boolean hasPeers() {
+        return dialler.peers(fleet::nameAt).anyMatch(peer -> !isRetired(peer));
+    }
+
+    @Override
+    public List<String> unansweredPeers() {
+        return dialler.unanswered(fleet::nameAt)
+                .filter(peer -> !isRetired(peer))
+                .toList();
+    }
+
+    @Override
+    public boolean isLinked(String name) {
+        return table.isUp(name);
+    }
+
+    @Override
+    public List<String> depotsInReach() {
+        Set<String> names = new TreeSet<>(fleetTracker == null ? List.of() : fleetTracker.depotsInReach());
+        linked().stream()
+                .filter(Session::isDepot)
+                .forEach(depot -> names.add(depot.link().name()));
+        return List.copyOf(names);
+    }
+
+    @Override
+    public boolean isRetired(String name) {
+        return fleetTracker != null && fleetTracker.isRetired(name) && !isLinked(name);
+    }
+
+    /** Whether that run has ended, and another of the same name is in reach. Only a new run can have lost writes. */
+    boolean isReplaced(Run run) {
+        List<Session> sessions = linked().stream()
+                .filter(session -> session.link().name().equals(run.name()))
+                .toList();
+        if (sessions.isEmpty()) {
+            return fleetTracker != null && fleetTracker.isReplaced(run.name(), run.instance());
+        }
+        return sessions.stream()
+                .allMatch(session -> session.link().instance() != run.instance()
+                        && (session.isDepot() || session.heard().isLevel(env.nowMillis())));
+    }
+}
