@@ -1,7 +1,9 @@
 package tideline.sync.commit;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -14,10 +16,18 @@ import tideline.sync.wire.Peer;
  * neighbour may be as far from a depot as this train is, so its copy satisfies a waiting client and nothing else.
  */
 public final class Confirmations {
+    private static final int MOST_CONFIRMERS = 8_192;
+
     private final Environment env;
     private ClockMap written;
     private long reopenings;
     private ClockMap confirmed;
+
+    /** On a depot, the parts of that: what each peer has confirmed in this run, and the rest, which may be anybody's. */
+    private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
+
+    private ClockMap unattributed;
+
     private ClockMap doubted;
     private ClockMap onNeighbours = ClockMap.EMPTY;
     private ClockMap heldByDepots = ClockMap.EMPTY;
@@ -26,6 +36,7 @@ public final class Confirmations {
         this.env = env;
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
+        this.unattributed = this.confirmed;
         this.doubted = doubted.meet(env.causalContext(written));
     }
 
@@ -61,6 +72,7 @@ public final class Confirmations {
             onNeighbours = onNeighbours.join(own, env.lineage());
         } else {
             confirmed = confirmed.join(own, env.lineage());
+            attribute(peer.name(), own);
         }
         env.changed();
     }
@@ -74,9 +86,23 @@ public final class Confirmations {
     public void keepOnly(CausalContext held) {
         if (!held.covers(confirmed)) {
             doubted = env.settings().hasNeighbours() ? doubted.join(confirmed, env.lineage()) : doubted;
-            confirmed = confirmed.meet(held);
-            written = ownPartOf(env.newest());
-            reopenings++;
+            reopen(confirmed.meet(held));
+            byPeer.clear();
+            unattributed = confirmed;
+        }
+    }
+
+    /** Likewise for a train. Most trains come back lacking something, so only what this one may have confirmed is in doubt. */
+    public void keepOnly(String train, CausalContext held) {
+        ClockMap before = byPeer.getOrDefault(train, ClockMap.EMPTY);
+        if (!held.covers(before) || !held.covers(unattributed)) {
+            byPeer.remove(train);
+            unattributed = unattributed.meet(held);
+            CausalContext elsewhere = held.copy();
+            byPeer.values().forEach(elsewhere::add);
+            if (!elsewhere.covers(confirmed)) {
+                reopen(confirmed.meet(elsewhere));
+            }
         }
     }
 
@@ -139,6 +165,23 @@ public final class Confirmations {
         ClockMap latest = ClockMap.of(List.of(last));
         boolean isOnlyHead = written.size() == 1 && written.clock(0) == last.clock();
         written = isOnlyHead ? latest : written.join(latest, env.lineage());
+    }
+
+    private void attribute(String peer, ClockMap own) {
+        if (!env.isDepot()) {
+            return;
+        }
+        if (byPeer.size() < MOST_CONFIRMERS || byPeer.containsKey(peer)) {
+            byPeer.merge(peer, own, (before, more) -> before.join(more, env.lineage()));
+        } else {
+            unattributed = unattributed.join(own, env.lineage());
+        }
+    }
+
+    private void reopen(ClockMap stillConfirmed) {
+        confirmed = stillConfirmed;
+        written = ownPartOf(env.newest());
+        reopenings++;
     }
 
     private boolean covers(ClockMap map, Tag tag) {

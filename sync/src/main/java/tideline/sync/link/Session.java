@@ -137,6 +137,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         gaps = new GapExchange(env, link, told);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
+        } else if (env.isDepot()) {
+            confirmations.keepOnly(link.name(), heldByPeer());
         }
         notePeerHolds(heard.announcement());
     }

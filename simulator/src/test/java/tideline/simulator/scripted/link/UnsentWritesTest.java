@@ -121,6 +121,53 @@ class UnsentWritesTest extends Yard {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void soAreThoseThatItsOnlyTrainHasLost() {
+        Machine depot = fleet.addDepot("depot-1");
+        loseTheOnlyCopy(depot, fleet.addTrain("train-1", "depot-1"));
+    }
+
+    /** The link to its earlier run is still there, and still says that all is held. */
+    @RepeatedTest(SEEDS)
+    void andThoseOfAFellowThatIsBackBeforeItsOldLinkHasTimedOut() {
+        Machine depot = fleet.addDepot("depot-1");
+        loseTheOnlyCopy(depot, fleet.addDepot("depot-2", "depot-1"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatIsOnlyBehindTakesBackNothingThatAnotherHasConfirmed() {
+        Machine depot = fleet.addDepot("depot-1");
+        Machine holder = fleet.addTrain("train-1", "depot-1");
+        Machine late = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        late.kill();
+        save(depot, 100);
+        fleet.runUntil(() -> depot.status().unsentWrites() == 0);
+        holder.kill();
+
+        late.start();
+        late.leaveRoomFor(500);
+        fleet.runFor(ofSeconds(5));
+
+        assertEquals(List.of(0, 0L), List.of(late.held().size(), depot.status().unsentWrites()));
+        finish();
+    }
+
+    private void loseTheOnlyCopy(Machine depot, Machine peer) {
+        fleet.converge();
+        save(depot, 100);
+        fleet.converge();
+        fleet.runFor(ofSeconds(3));
+        peer.restore(DiskImage.blank());
+        peer.start();
+        peer.leaveRoomFor(500);
+        fleet.runFor(ofSeconds(15));
+
+        assertEquals(0, peer.held().size());
+        assertEquals(100, depot.status().unsentWrites(), fleet::toString);
+        finish();
+    }
+
     /** The train learns of the loss, and is in a tunnel before it has made it good. */
     private void loseThenStayAway(Machine train) {
         Machine depot = fleet.at("depot-1");
