@@ -50,6 +50,7 @@ import tideline.sync.retention.Reclaimer;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
 import tideline.sync.snapshot.SnapshotPool;
+import tideline.sync.state.Handover;
 import tideline.sync.state.KnownGaps;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.stream.UnloggedBytes;
@@ -100,6 +101,7 @@ public final class Replica {
     private final MetadataSaver metadataSaver;
     private final ReplicaStateTracker stateTracker;
     private final LinkManager links;
+    private final Handover handover;
 
     private boolean running;
     private boolean settling;
@@ -142,6 +144,7 @@ public final class Replica {
                 : new DepotTree(env, permit);
         links = new LinkManager(
                 env, new Answers(), fleet, depots, sessionFactory(methodPolicy), tree, stateTracker, scrubber);
+        handover = new Handover(env, links::heldElsewhere);
         settledMillis = env.nowMillis();
     }
 
@@ -256,6 +259,8 @@ public final class Replica {
                 links.source(),
                 maps().newest().size(),
                 unsentWrites(),
+                handover.handedOverAgoMillis(),
+                salvager.holdsWaitingWrites(),
                 Math.max(0, Stamps.millis(env.counters().highestStampReceived) - wallMillis),
                 committer.isDiskFull(),
                 env.settings().linkVersion(),

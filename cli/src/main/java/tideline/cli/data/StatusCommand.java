@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,10 +23,11 @@ public final class StatusCommand extends DataCommand {
     @Option(
             names = "--until-synced",
             paramLabel = "TIMEOUT",
-            description = "Wait until the replica is current and a peer has all its writes.")
+            description = "Wait until the replica is current, and another depot has all that it holds now.")
     private @Nullable Duration untilSynced;
 
     private final StatusReport report = new StatusReport();
+    private Optional<String> obstacle = Optional.empty();
 
     @Override
     ExitCode run(Tideline replica) throws IOException, InterruptedException {
@@ -36,23 +38,22 @@ public final class StatusCommand extends DataCommand {
         long startedNanos = System.nanoTime();
         while (true) {
             boolean last = untilSynced != null && System.nanoTime() - startedNanos >= untilSynced.toNanos();
-            if (look(replica, last)) {
+            if (look(replica, Duration.ofNanos(System.nanoTime() - startedNanos), last)) {
                 return ExitCode.DONE;
             }
             if (last) {
-                return fail(ExitCode.NOT_YET, "the replica is not synced yet");
+                return fail(ExitCode.NOT_YET, "the replica is not synced yet: " + obstacle.orElseThrow());
             }
             Thread.sleep(PERIOD);
         }
     }
 
     /** Whether the wait is over. */
-    private boolean look(Tideline replica, boolean last) throws IOException {
+    private boolean look(Tideline replica, Duration waited, boolean last) throws IOException {
         try {
             JsonNode status = replica.status();
-            boolean over = untilSynced != null
-                    && status.path("state").asText().equals("current")
-                    && status.path("unsent_writes").asLong() == 0;
+            obstacle = obstacleIn(status, waited);
+            boolean over = untilSynced != null && obstacle.isEmpty();
             if (watch || over || last) {
                 show(status);
             }
@@ -66,6 +67,23 @@ public final class StatusCommand extends DataCommand {
             }
             return false;
         }
+    }
+
+    /** Under load the latest writes are always on their way, so only those from before this command count. */
+    static Optional<String> obstacleIn(JsonNode status, Duration waited) {
+        JsonNode agoMillis = status.path("handed_over_ago_millis");
+        if (agoMillis.isMissingNode()) {
+            return Optional.of("its release cannot tell whether it holds the only copy of a write; upgrade it first");
+        }
+        if (status.path("salvage_waiting").asBoolean()) {
+            return Optional.of("writes wait in salvage/; see 'tideline salvage'");
+        }
+        if (!status.path("state").asText().equals("current")) {
+            return Optional.of("it is " + status.path("state").asText());
+        }
+        return agoMillis.isNumber() && agoMillis.asLong() <= waited.toMillis()
+                ? Optional.empty()
+                : Optional.of("this disk may have the only copy of some writes");
     }
 
     private void show(JsonNode status) throws IOException {

@@ -79,6 +79,9 @@ final class StatusReport {
         if (status.path("disk_full").asBoolean()) {
             warnings.add(line("WARNING", "the disk is full, so writes are refused"));
         }
+        if (status.path("salvage_waiting").asBoolean()) {
+            warnings.add(line("WARNING", "intact writes wait in salvage/; see 'tideline salvage'"));
+        }
         if (status.path("depot_cut_off").asBoolean()) {
             warnings.add(line("WARNING", "the depot is itself cut off from the other depots"));
         }

@@ -215,9 +215,14 @@ public final class Outbound {
 
     /** Whether the peer has shown, by taking a delta this far, that it holds all that came before a position. */
     public boolean isConfirmedThrough(long logPosition) {
-        return method == CatchUpMethod.DELTA
-                && phase instanceof Sending(DeltaSender delta)
-                && delta.confirmedThrough() >= logPosition;
+        return confirmedThrough() >= Math.max(0, logPosition);
+    }
+
+    /** The furthest such position, or -1. */
+    public long confirmedThrough() {
+        return method == CatchUpMethod.DELTA && phase instanceof Sending(DeltaSender delta)
+                ? delta.confirmedThrough()
+                : -1;
     }
 
     public boolean isLate() {

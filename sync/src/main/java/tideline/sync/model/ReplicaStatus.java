@@ -17,6 +17,9 @@ import tideline.record.Key;
  * @param depotCutOff whether a train's depot has peers and can reach none of them
  * @param source the peer that a train gets the fleet's writes from, which is its depot or a neighbour
  * @param unsentWrites this replica's writes that no peer has confirmed, not counting a train's neighbours
+ * @param handedOverAgoMillis all that it held this long ago, whoever made it, is on another depot's disk; or for a fleet's
+ *     only depot, on a train's. Null if no such moment is known.
+ * @param salvageWaiting whether what was set aside after damage has intact writes that are not back
  * @param stampsAheadMillis how far the highest stamp received is ahead of this wall clock: somebody's clock is wrong
  * @param linkVersion the newest version of the protocol that it speaks
  * @param minPeerVersion the oldest that it serves
@@ -33,6 +36,8 @@ public record ReplicaStatus(
         @Nullable String source,
         int clockMapEntries,
         long unsentWrites,
+        @Nullable Long handedOverAgoMillis,
+        boolean salvageWaiting,
         long stampsAheadMillis,
         boolean diskFull,
         int linkVersion,

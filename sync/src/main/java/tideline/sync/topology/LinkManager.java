@@ -26,6 +26,7 @@ import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.scrub.Scrubber;
 import tideline.sync.snapshot.SnapshotInstallation;
+import tideline.sync.state.Handover;
 import tideline.sync.state.ReplicaStateTracker;
 import tideline.sync.uplink.StreamCount;
 import tideline.sync.wire.Message;
@@ -207,6 +208,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return !env.isDepot()
                 && table.withoutNeighbours().stream()
                         .anyMatch(session -> session.heard().isCutOff());
+    }
+
+    public Handover.Elsewhere heldElsewhere() {
+        return around.heldBy(around.keepers(knownDepots));
     }
 
     public boolean isHeldByPeer(ClockMap writes) {

@@ -4,10 +4,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.metadata.FleetMembership;
+import tideline.sync.metadata.KnownDepots;
+import tideline.sync.state.Handover;
 import tideline.sync.state.Surroundings;
 import tideline.sync.wire.Message.Awaiting.Run;
 
@@ -56,6 +60,33 @@ record LinkedSurroundings(
     @Override
     public boolean isRetired(String name) {
         return fleetTracker != null && fleetTracker.isRetired(name) && !isLinked(name);
+    }
+
+    /** Whether this is a depot, and knows of no other. */
+    boolean isOnlyDepot(KnownDepots depots) {
+        return env.isDepot() && !hasPeers() && !depots.hasFellows();
+    }
+
+    /** The peers whose disks may stand in for this one: other depots, or if there are none, any train. */
+    List<Session> keepers(KnownDepots depots) {
+        boolean takesTrains = isOnlyDepot(depots);
+        return linked().stream()
+                .filter(session -> !session.isSuperseded() && (takesTrains || session.isDepot()))
+                .toList();
+    }
+
+    /** Depots send each other their maps all the time. Between a depot and a train, it is the stream that tells. */
+    Handover.Elsewhere heldBy(List<Session> keepers) {
+        CausalContext held = env.causalContext(ClockMap.EMPTY);
+        keepers.stream()
+                .filter(Session::isDepot)
+                .forEach(depot -> held.add(depot.heard().announcement().newest()));
+        return new Handover.Elsewhere(
+                held,
+                keepers.stream()
+                        .mapToLong(session -> session.outbound().confirmedThrough())
+                        .max()
+                        .orElse(-1));
     }
 
     /** Whether that run has ended, and another of the same name is in reach. Only a new run can have lost writes. */

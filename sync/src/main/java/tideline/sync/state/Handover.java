@@ -1,0 +1,57 @@
+package tideline.sync.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.log.LogExtent;
+import tideline.sync.host.Environment;
+
+/**
+ * Tells how long ago this replica last held nothing, of whoever's making, that it is now the only one to keep. Under load
+ * that is never "now", so it notes what it holds each time that it is asked, and tests those moments later.
+ */
+public final class Handover {
+    private static final int MOST_MOMENTS = 8;
+
+    /**
+     * What the linked peers that count as safe keeping are known to hold. It is asked afresh each time, since one may have
+     * come back empty.
+     *
+     * @param confirmedThrough one of them holds all that this log has, or had, before this position; -1 if none is known to
+     */
+    public record Elsewhere(CausalContext held, long confirmedThrough) {}
+
+    private record Moment(long atMillis, ClockMap held, long logEnd) {}
+
+    private final Environment env;
+    private final Supplier<Elsewhere> elsewhere;
+
+    /** Oldest first. */
+    private final List<Moment> moments = new ArrayList<>();
+
+    public Handover(Environment env, Supplier<Elsewhere> elsewhere) {
+        this.env = env;
+        this.elsewhere = elsewhere;
+    }
+
+    /** All that it held this long ago is on a peer's disk. Null if that is not known of any moment at which it was asked. */
+    public @Nullable Long handedOverAgoMillis() {
+        if (moments.size() == MOST_MOMENTS) {
+            moments.removeLast();
+        }
+        LogExtent log = env.log().extent();
+        moments.add(new Moment(env.nowMillis(), log.newest(), log.end()));
+        Elsewhere safe = elsewhere.get();
+        for (int i = moments.size() - 1; i >= 0; i--) {
+            Moment moment = moments.get(i);
+            if (moment.logEnd() <= safe.confirmedThrough() || safe.held().covers(moment.held())) {
+                moments.subList(0, i).clear();
+                return env.nowMillis() - moment.atMillis();
+            }
+        }
+        return null;
+    }
+}
