@@ -193,6 +193,7 @@ public final class Server implements AutoCloseable {
         try {
             blockingReplica.beginShutdown();
             http.drain(GRACE);
+            handOver();
             var stopped = new CompletableFuture<Boolean>();
             loop.execute(() -> replica.stop(() -> stopped.complete(true)));
             stopped.completeOnTimeout(false, loop.isHalted() ? 0 : GRACE.toMillis(), TimeUnit.MILLISECONDS)
@@ -208,6 +209,22 @@ public final class Server implements AutoCloseable {
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Whoever stops a replica may be about to wipe it, and its clients may have written until a moment ago. */
+    private void handOver() {
+        if (loop.isHalted()) {
+            return;
+        }
+        var handedOver = new CompletableFuture<Boolean>();
+        loop.execute(() -> replica.handOver(handedOver::complete));
+        if (handedOver
+                .completeOnTimeout(false, Replica.HANDOVER_MILLIS + GRACE.toMillis(), TimeUnit.MILLISECONDS)
+                .join()) {
+            LOG.info("handed over: another disk has every write that this one holds");
+        } else {
+            LOG.warn("not handed over: this disk may have the only copy of some writes, so do not wipe it");
         }
     }
 

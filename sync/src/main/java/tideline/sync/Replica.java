@@ -73,6 +73,11 @@ public final class Replica {
     /** Thousands of commits a second would otherwise each be followed by a look at every link. */
     private static final long SETTLE_MILLIS = 5;
 
+    /** The longest that {@link #handOver} takes. */
+    public static final long HANDOVER_MILLIS = 15_000;
+
+    private static final long HANDOVER_POLL_MILLIS = 50;
+
     private final Environment env;
     private final Waiters waiters = new Waiters();
     private final CatchUpPermit permit = new CatchUpPermit();
@@ -159,6 +164,28 @@ public final class Replica {
         env.loop().requireCurrent();
         running = true;
         tick();
+    }
+
+    /**
+     * For a clean stop, once clients can write no more: waits until another disk has all that this one holds. It gives up
+     * after some seconds, and at once if nobody is there to take it.
+     *
+     * @param then is told whether it succeeded
+     */
+    public void handOver(Consumer<Boolean> then) {
+        env.loop().requireCurrent();
+        handOver(env.nowMillis(), then);
+    }
+
+    private void handOver(long sinceMillis, Consumer<Boolean> then) {
+        links.dismissTrains();
+        long waitedMillis = env.nowMillis() - sinceMillis;
+        boolean isDone = handover.handedOverAgoMillis() instanceof Long agoMillis && agoMillis <= waitedMillis;
+        if (isDone || waitedMillis >= HANDOVER_MILLIS || !links.canHandOver()) {
+            then.accept(isDone && !salvager.holdsWaitingWrites());
+        } else {
+            env.loop().schedule(HANDOVER_POLL_MILLIS, () -> handOver(sinceMillis, then));
+        }
     }
 
     /** Closes the links, and runs {@code then} once a depot has saved that fact. Commits that are under way still finish. */

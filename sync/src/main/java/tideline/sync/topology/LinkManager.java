@@ -214,6 +214,21 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         return around.heldBy(around.keepers(knownDepots));
     }
 
+    /** A depot that is about to stop confirms no more of its trains' writes, unless it is they that must keep its own. */
+    public void dismissTrains() {
+        if (env.isDepot() && !around.isOnlyDepot(knownDepots)) {
+            table.links().stream()
+                    .filter(link -> link.hello() != null && link.role() == Role.TRAIN)
+                    .forEach(link -> link.drop("this replica is stopping"));
+        }
+    }
+
+    /** Whether a peer that could keep this replica's writes is being heard. */
+    public boolean canHandOver() {
+        return around.keepers(knownDepots).stream()
+                .anyMatch(session -> session.link().isAnswering());
+    }
+
     public boolean isHeldByPeer(ClockMap writes) {
         return table.withoutNeighbours().stream()
                 .anyMatch(session -> session.heldByPeer().covers(writes));

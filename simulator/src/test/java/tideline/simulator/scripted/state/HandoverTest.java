@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.state;
 
+import tideline.simulator.world.NetworkRoute;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.WriteSet;
@@ -69,6 +71,43 @@ class HandoverTest extends StateScript {
         fleet.addTrain("train-1", "depot-1");
 
         assertTrue(isSyncedWithin(ofSeconds(10), depot));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aCleanStopHandsOverTheLastWritesOfADepotAndItsTrains() {
+        List<Machine> depots = addDepots(2);
+        Machine depot = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().setRoute(depot, depots.getLast(), NetworkRoute.slow(5));
+        keepWriting(train);
+        save(depot, 100);
+        WriteSet held = depot.held();
+
+        assertTrue(handOver(depot));
+
+        assertTrue(depots.getLast().held().containsAll(held), fleet::toString);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainInATunnelStopsPromptlyAndSaysSo() {
+        fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        long enteredMillis = fleet.nowMillis();
+        save(train, 5);
+
+        assertFalse(handOver(train));
+
+        assertTrue(fleet.nowMillis() - enteredMillis < 3_000);
+    }
+
+    private boolean handOver(Machine machine) {
+        List<Boolean> outcome = new ArrayList<>();
+        machine.loop().run(() -> machine.replica().handOver(outcome::add));
+        fleet.runUntil(() -> !outcome.isEmpty());
+        return outcome.getFirst();
     }
 
     /** If so, then all that it held at first must be on another disk. */
