@@ -254,6 +254,11 @@ public final class Replica {
         return stateTracker.state();
     }
 
+    /** See {@link KnownGaps#spell}. From any thread. */
+    public long restoringSpell() {
+        return gaps.spell();
+    }
+
     /** What keeps it from being current, apart from backlogs that are on their way. From any thread. */
     public List<Wait> waitingFor() {
         return stateTracker.waitingFor();

@@ -87,7 +87,13 @@ final class MessageSpecimens {
             new Message.Report(new ReportChanges(
                     "depot-1", EDITION, 3, 4, List.of(new ReportChanges.Edition(5, 6)), List.of(SIGHTING))),
             new Message.ReportsHeld(List.of(EDITION)),
-            new Message.ReportWanted(EDITION));
+            new Message.ReportWanted(EDITION),
+            new Message.MapAtHeartbeat(LATE),
+            new Message.Overdue(LATE),
+            new Message.AbsentDepots(List.of("depot-1")),
+            new Message.Fellows(List.of("depot-1", "depot-2")),
+            new Message.Awaiting(List.of(new Message.Awaiting.Run("depot-1", 2))),
+            new Message.LetOff(new Message.Awaiting.Run("depot-1", 2)));
 
     private MessageSpecimens() {}
 

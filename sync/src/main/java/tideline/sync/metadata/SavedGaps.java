@@ -8,11 +8,12 @@ import tideline.clock.ClockMap;
 /**
  * What a replica knows that it lacks, as it is saved in the {@link ReplicaMetadata}.
  *
+ * @param spell a random name for the present spell of restoring, or 0 if it has yet to get one
  * @param newFleet whether it was given {@code --new-fleet}, and has yet to found one
  * @param forgiven lost writes that an operator has given up
  */
-public record SavedGaps(Doubt doubt, boolean newFleet, List<Claim> claims, ClockMap forgiven) {
-    public static final SavedGaps NONE = new SavedGaps(Doubt.NONE, false, List.of(), ClockMap.EMPTY);
+public record SavedGaps(Doubt doubt, long spell, boolean newFleet, List<Claim> claims, ClockMap forgiven) {
+    public static final SavedGaps NONE = new SavedGaps(Doubt.NONE, 0, false, List.of(), ClockMap.EMPTY);
 
     /** Why a disk may lack writes that no claim names. From the least to the worst, and saved by their ordinals. */
     public enum Doubt {
@@ -26,17 +27,18 @@ public record SavedGaps(Doubt doubt, boolean newFleet, List<Claim> claims, Clock
     /** Such a disk may be far older than its fleet, so it does not keep the leave to found one. */
     public SavedGaps doubting(Doubt least) {
         return new SavedGaps(
-                least.compareTo(doubt) > 0 ? least : doubt, newFleet && least != Doubt.UNKNOWN, claims, forgiven);
+                least.compareTo(doubt) > 0 ? least : doubt, 0, newFleet && least != Doubt.UNKNOWN, claims, forgiven);
     }
 
     void writeTo(ByteWriter out) {
-        out.oneByte(doubt.ordinal()).bool(newFleet).list(claims, Claim::writeTo);
+        out.oneByte(doubt.ordinal()).fixedLong(spell).bool(newFleet).list(claims, Claim::writeTo);
         forgiven.writeTo(out);
     }
 
     static SavedGaps readFrom(ByteReader in) {
         return new SavedGaps(
                 Doubt.values()[(int) in.upTo(Doubt.values().length - 1)],
+                in.fixedLong(),
                 in.bool(),
                 in.list(Claim::readFrom),
                 ClockMap.readFrom(in));

@@ -58,6 +58,7 @@ public final class KnownGaps {
     private final List<Entry> entries = new ArrayList<>();
 
     private Doubt doubt;
+    private volatile long spell;
     private boolean newFleet;
     private ClockMap forgiven;
     private long revision;
@@ -66,6 +67,7 @@ public final class KnownGaps {
         this.env = env;
         this.readable = readable;
         doubt = saved.doubt();
+        spell = saved.spell();
         newFleet = saved.newFleet();
         forgiven = saved.forgiven();
         saved.claims().stream()
@@ -76,12 +78,21 @@ public final class KnownGaps {
 
     public SavedGaps saved() {
         return new SavedGaps(
-                doubt, newFleet, entries.stream().map(entry -> entry.claim).toList(), forgiven);
+                doubt,
+                spell,
+                newFleet,
+                entries.stream().map(entry -> entry.claim).toList(),
+                forgiven);
     }
 
     /** Grows with each change that should be saved at once. */
     public long revision() {
         return revision;
+    }
+
+    /** Names the present spell of restoring, across restarts. It is 0 outside one. From any thread. */
+    public long spell() {
+        return spell;
     }
 
     /** Whether a crash now must bring the replica back as restoring. */
@@ -173,9 +184,13 @@ public final class KnownGaps {
         return unreadable(claim.writes()).findFirst().orElse(UpstreamLag.UNNAMED);
     }
 
-    /** Drops the claims that have been met. */
+    /** Drops the claims that have been met, and notes whether a spell of restoring has begun or ended. */
     void crossOff() {
         remove(entry -> !entry.is(Kind.OWN) && !entry.isOpen());
+        if (needsRestoring() == (spell == 0)) {
+            spell = spell == 0 ? env.host().random().nextLong() | 1 : 0;
+            revision++;
+        }
     }
 
     /** Nothing that a peer said outlasts its revocation, not even the doubt that it cast on this disk. */

@@ -1,31 +1,41 @@
 package tideline.server.api.call;
 
+import static java.util.stream.Collectors.joining;
+
 import tideline.server.api.json.StateHeader;
 import tideline.server.http.Problem;
 import tideline.sync.model.ReplicaState;
 
 /** A restoring replica may lack any record, so it answers from what it holds only to a call that asks for that. */
 public final class PartialAnswers {
+    private static final int MOST_WAITS = 3;
+
     private PartialAnswers() {}
 
     public static boolean areWithheld(ReplicaState state, Call call) {
         return state == ReplicaState.RESTORING && !call.allowsPartial();
     }
 
-    public static Problem refusal() {
+    public static Problem refusal(BlockingReplica replica) {
         return refusal(
+                replica,
                 "so it may lack what this call depends on, and nothing was changed. Wait until it is current, ask"
                         + " another replica, or add allow_partial=true (--allow-partial) to go by what it holds.");
     }
 
     /** Even for a call that allows a partial answer, since a 404 would say that the record does not exist. */
-    public static Problem inPlaceOfMissing() {
+    public static Problem inPlaceOfMissing(BlockingReplica replica) {
         return refusal(
+                replica,
                 "so it cannot tell whether the record exists. Ask again with wait_for=current, or ask another replica.");
     }
 
-    private static Problem refusal(String consequence) {
-        return Problem.unavailable("This replica is restoring, " + consequence)
+    private static Problem refusal(BlockingReplica replica, String consequence) {
+        String waits = replica.waitingFor().stream()
+                .limit(MOST_WAITS)
+                .map(wait -> " Held up: " + wait.message() + ".")
+                .collect(joining());
+        return Problem.unavailable("This replica is restoring, " + consequence + waits)
                 .withHeader(StateHeader.NAME, ReplicaState.RESTORING.toString());
     }
 }

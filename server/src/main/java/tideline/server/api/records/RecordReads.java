@@ -159,7 +159,7 @@ public final class RecordReads {
     public ReplicaState awaitRestored(Call call) throws IOException {
         ReplicaState state = awaitCondition(call);
         if (PartialAnswers.areWithheld(state, call)) {
-            throw PartialAnswers.refusal();
+            throw PartialAnswers.refusal(replica);
         }
         return state;
     }
@@ -225,14 +225,14 @@ public final class RecordReads {
     private Merged shown(Key key, StoredRecord stored, ReplicaState state, Call call) {
         if (!(stored.visible(key) instanceof Merged record)) {
             throw state == ReplicaState.RESTORING
-                    ? PartialAnswers.inPlaceOfMissing()
+                    ? PartialAnswers.inPlaceOfMissing(replica)
                     : new Problem(
                                     404,
                                     "This replica holds no such record. Add wait_for=TAG if you expect a recent write.")
                             .withHeader(StateHeader.NAME, state.toString());
         }
         if (PartialAnswers.areWithheld(state, call) && !ownPuts.accountFor(key, stored)) {
-            throw PartialAnswers.refusal();
+            throw PartialAnswers.refusal(replica);
         }
         return record;
     }

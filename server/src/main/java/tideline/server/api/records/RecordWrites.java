@@ -114,7 +114,7 @@ public final class RecordWrites {
         call.authorisation().require();
         ReplicaState state = replica.state();
         if (PartialAnswers.areWithheld(state, call) && edits.stream().anyMatch(RecordWrites::isConditional)) {
-            throw PartialAnswers.refusal();
+            throw PartialAnswers.refusal(replica);
         }
         long start = System.nanoTime();
         WriteOutcome outcome = replica.write(edits);

@@ -1,6 +1,5 @@
 package tideline.simulator.scripted.state;
 
-import tideline.simulator.world.NetworkRoute;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 
 /** What {@code status --until-synced} goes by, before an operator wipes a disk. */
 class HandoverTest extends StateScript {
