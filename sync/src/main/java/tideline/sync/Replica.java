@@ -133,7 +133,7 @@ public final class Replica {
         depots = new KnownDepots(env, saved == null ? List.of() : saved.depots());
         scheduler = new UplinkScheduler(env);
         broadcast = new LiveBroadcast(env, confirmations);
-        snapshots = new SnapshotPool(env, depots);
+        snapshots = new SnapshotPool(env, depots, confirmations);
 
         fleet = new FleetMembership(env, saved);
         salvager = new Salvager(env, committer, applier, confirmations);

@@ -79,6 +79,10 @@ public final class KnownDepots {
         return byName.values().stream().anyMatch(Sighting::isFellow);
     }
 
+    public boolean isAnyLinked() {
+        return byName.values().stream().anyMatch(Sighting::isLinked);
+    }
+
     public boolean isAnyAbsent() {
         return expected().anyMatch(depot -> !depot.isLinked());
     }

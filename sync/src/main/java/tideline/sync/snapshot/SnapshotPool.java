@@ -13,6 +13,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotReader;
+import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.metadata.KnownDepots;
@@ -64,6 +65,7 @@ public final class SnapshotPool {
 
     private final Environment env;
     private final KnownDepots depots;
+    private final SharedWithFellows shared;
     private final SnapshotChooser chooser;
     private final List<ServedSnapshot> snapshots = new ArrayList<>();
     private final List<Taker> choosing = new ArrayList<>();
@@ -72,7 +74,8 @@ public final class SnapshotPool {
     private boolean starting;
     private boolean diskIsFull;
 
-    public SnapshotPool(Environment env, KnownDepots depots) {
+    public SnapshotPool(Environment env, KnownDepots depots, Confirmations confirmations) {
+        shared = new SharedWithFellows(env, depots, confirmations);
         this.depots = depots;
         this.env = env;
         this.chooser = new SnapshotChooser(env);
@@ -84,6 +87,7 @@ public final class SnapshotPool {
 
     /** Deletes the snapshots that are no longer worth their space. */
     public void tick(boolean isFull) {
+        shared.tick();
         diskIsFull = isFull;
         int idle = 0;
         for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {
@@ -120,7 +124,7 @@ public final class SnapshotPool {
 
     /** Whether a peer that the log can serve may be sent a snapshot instead. */
     public boolean mayCompact() {
-        return !diskIsFull && depots.allKnowOfCompacting();
+        return !diskIsFull && depots.allKnowOfCompacting() && shared.isAllShared();
     }
 
     /** What a snapshot would cost for a peer that holds this. One at a time, since each takes a thread from the senders. */

@@ -1,6 +1,8 @@
 package tideline.sync.topology;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.metadata.FleetMembership;
@@ -17,6 +19,11 @@ final class SnapshotAcceptance {
     /** The longest that trains, whose links may be very slow, keep a depot from taking a fellow's snapshot. */
     private static final long TRAINS_FIRST_MILLIS = 30_000;
 
+    /** The longest that an absent fellow keeps a depot from taking what may be a train's only copies, with a retry to spare. */
+    private static final long ABSENT_FELLOW_MILLIS = 25_000;
+
+    private static final long REMEMBERED_MILLIS = 3_600_000;
+
     private final Environment env;
     private final Dialler dialler;
     private final FleetMembership fleet;
@@ -24,6 +31,9 @@ final class SnapshotAcceptance {
     private final long startedMillis;
     private long firstUpMillis;
     private long installedMillis = Long.MIN_VALUE;
+
+    /** When each train was first turned down for an absent fellow's sake. Its link may never last as long as that wait. */
+    private final Map<String, Long> firstOfferedMillis = new HashMap<>();
 
     SnapshotAcceptance(Environment env, Dialler dialler, FleetMembership fleet, KnownDepots depots) {
         this.fleet = fleet;
@@ -53,7 +63,7 @@ final class SnapshotAcceptance {
                 .toList();
         if (!offering.isDepot() && !restoring) {
             boolean mayBeOnItsWay = !fellows.isEmpty() && nowMillis - offeredMillis < TRAIN_LEAD_MILLIS;
-            if (mayBeOnItsWay || awaitsAFellow()) {
+            if (mayBeOnItsWay || (awaitsAFellow() && !hasWaitedEnough(offering, offeredMillis))) {
                 return false;
             }
         }
@@ -83,13 +93,20 @@ final class SnapshotAcceptance {
                 && accepts(session, offeredMillis, sessions, restoring);
     }
 
+    private boolean hasWaitedEnough(Session train, long offeredMillis) {
+        long nowMillis = env.nowMillis();
+        firstOfferedMillis.values().removeIf(millis -> nowMillis - millis > REMEMBERED_MILLIS);
+        long sinceMillis = firstOfferedMillis.merge(train.link().name(), offeredMillis, Math::min);
+        return nowMillis - sinceMillis >= ABSENT_FELLOW_MILLIS;
+    }
+
     private boolean hasOutlivedInstall(long offeredMillis) {
         return offeredMillis < installedMillis;
     }
 
     /**
      * A train that had a compacted transfer at a depot beyond a partition can pass those writes on only as a snapshot.
-     * That depot will give them as a delta, if it is back while its log still has them.
+     * That depot will give them as a delta, if it is back soon.
      */
     private boolean awaitsAFellow() {
         long sinceMillis = env.nowMillis() - env.log().limits().retentionMillis();

@@ -215,13 +215,14 @@ class CompactionTest extends Script {
         keepWriting(train, other, bystander);
         fleet.runFor(ofSeconds(120));
         finish();
-        assertEquals(1, received().compacted());
+        assertEquals(0, received().compacted(), "no other depot held those writes");
         assertEquals(0, snapshotsInstalled());
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotThatRestartsInAPartitionStillWaitsForAFellowThatItDoesNotList() {
+    void aDepotThatRestartsInAPartitionStillWaitsAWhileForAFellowThatItDoesNotList() {
         depot = fleet.addDepot("depot-1", "depot-2");
+        fleet.addDepot("depot-3", "depot-1");
         Machine other = fleet.addDepot("depot-2");
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.addTrain("bystander", "depot-2");
@@ -237,7 +238,8 @@ class CompactionTest extends Script {
         other.restartWith(other.settings());
         fleet.network().separate(train, depot);
         arrive.run();
-        fleet.runFor(ofSeconds(120));
+        fleet.runUntil(() -> "depot-2".equals(train.status().source()));
+        fleet.runFor(ofSeconds(18));
         finish();
 
         assertEquals(1, received().compacted());
@@ -262,6 +264,9 @@ class CompactionTest extends Script {
     @RepeatedTest(SEEDS)
     void afterTwoAbandonedTransfersItGoesWriteByWrite() {
         Machine other = leaveTwoDepots();
+        // Each side of the partition needs a second depot, or it offers nothing compacted.
+        fleet.addDepot("depot-3", "depot-1");
+        fleet.addDepot("depot-4", "depot-2");
         fleet.converge();
         Runnable exit = fleet.network().isolate(train);
         fleet.network().separate(depot, other);

@@ -6,10 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.Socket;
 
 /** A depot that no peer line names is known to the others only because it has dialled them. */
 class AbsentFellowTest extends Script {
@@ -46,6 +49,29 @@ class AbsentFellowTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aTrainsOnlyCopiesAreTakenWithinHalfAMinuteThoughAFellowIsAbsent() {
+        Machine train = strandOnlyCopies();
+
+        fleet.runFor(ofSeconds(30));
+
+        assertTrue(fleet.at("depot-2").held().containsAll(train.held()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfNoLinkOfThatTrainLastsSoLong() {
+        Machine train = strandOnlyCopies();
+
+        for (int link = 0; link < 5; link++) {
+            fleet.runFor(ofSeconds(10));
+            List.copyOf(train.sockets()).forEach(Socket::reset);
+        }
+
+        assertTrue(fleet.at("depot-2").held().containsAll(train.held()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aHubThatHasLostAllItsFellowsTellsItsTrainsThatItIsCutOff() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
@@ -72,6 +98,30 @@ class AbsentFellowTest extends Script {
 
         assertTrue(train.status().depotCutOff(), fleet::toString);
         finish();
+    }
+
+    /** The train has had a snapshot at a depot that was cut off and is now lost, and has just reached depot-2. */
+    private Machine strandOnlyCopies() {
+        Machine lost = fleet.addDepot("depot-1", "depot-2");
+        Machine witness = fleet.addTrain("witness", "depot-1");
+        fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 2_000));
+        Machine next = fleet.addDepot("depot-2", "depot-1", "depot-3");
+        fleet.addDepot("depot-3", "depot-2");
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        fleet.network().separate(lost, next);
+        Runnable arrive = fleet.network().separate(train, next);
+        keepWriting(lost);
+        keepInTunnel(BEYOND_RETENTION, train);
+        keepWriting();
+        fleet.runFor(ofSeconds(1));
+        runUntilCaughtUp(train);
+        assertEquals(1, snapshotsInstalled());
+        fleet.scrap(lost);
+        fleet.scrap(witness);
+        arrive.run();
+        fleet.runUntil(() -> "depot-2".equals(train.status().source()));
+        return train;
     }
 
     private void restartUntilForgotten(Machine depot, Machine fellow) {
