@@ -120,6 +120,7 @@ public final class Replica {
         confirmations = new Confirmations(
                 env,
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
+                saved == null ? "" : saved.confirmer(),
                 saved == null ? ClockMap.EMPTY : saved.doubted());
         applier = new Applier(env);
         committer = new GroupCommitter(env, applier, confirmations);
@@ -373,6 +374,7 @@ public final class Replica {
                 leases.all(),
                 depots.all(),
                 confirmations.doubted(),
+                confirmations.confirmer(),
                 gaps.saved());
     }
 

@@ -23,7 +23,7 @@ public final class Confirmations {
     private long reopenings;
     private ClockMap confirmed;
 
-    /** On a depot, the parts of that: what each peer has confirmed in this run, and the rest, which may be anybody's. */
+    /** On a depot, the parts of that: what each peer is known to have confirmed, and the rest, which may be anybody's. */
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
 
     private ClockMap unattributed;
@@ -32,12 +32,13 @@ public final class Confirmations {
     private ClockMap onNeighbours = ClockMap.EMPTY;
     private ClockMap heldByDepots = ClockMap.EMPTY;
 
-    public Confirmations(Environment env, ClockMap confirmed, ClockMap doubted) {
+    public Confirmations(Environment env, ClockMap confirmed, String confirmer, ClockMap doubted) {
         this.env = env;
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
-        this.unattributed = this.confirmed;
+        this.unattributed = ClockMap.EMPTY;
         this.doubted = doubted.meet(env.causalContext(written));
+        attribute(confirmer, this.confirmed);
     }
 
     /** This replica's own writes, apart from any that peers have given back to it and are still taken to hold. */
@@ -47,6 +48,15 @@ public final class Confirmations {
 
     public ClockMap confirmed() {
         return confirmed;
+    }
+
+    /** A peer that has confirmed all of those, or else an empty name. */
+    public String confirmer() {
+        return byPeer.entrySet().stream()
+                .filter(peer -> peer.getValue().equals(confirmed))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse("");
     }
 
     /** The writes of a train with neighbours that were confirmed, and that a depot was then found to lack. */
@@ -171,7 +181,7 @@ public final class Confirmations {
         if (!env.isDepot()) {
             return;
         }
-        if (byPeer.size() < MOST_CONFIRMERS || byPeer.containsKey(peer)) {
+        if (!peer.isEmpty() && (byPeer.size() < MOST_CONFIRMERS || byPeer.containsKey(peer))) {
             byPeer.merge(peer, own, (before, more) -> before.join(more, env.lineage()));
         } else {
             unattributed = unattributed.join(own, env.lineage());

@@ -18,6 +18,7 @@ import tideline.sync.wire.Membership;
  * @param restoring for older releases. It follows from the gaps.
  * @param contacts the depots of its fleet that have answered at its peers' addresses
  * @param confirmed this replica's own writes that some peer has
+ * @param confirmer on a depot, a peer that has confirmed all of those, or else empty
  * @param depots see {@link KnownDepots}. They and what follows come last, where the first release does not look.
  * @param doubted this replica's own writes that were confirmed, and that a depot was then found to lack
  */
@@ -29,6 +30,7 @@ public record ReplicaMetadata(
         List<Lease> leases,
         List<KnownDepot> depots,
         ClockMap doubted,
+        String confirmer,
         SavedGaps gaps) {
 
     public static final String FILE = "memo";
@@ -51,6 +53,7 @@ public record ReplicaMetadata(
                 leases,
                 depots,
                 doubted,
+                "",
                 restoring ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : SavedGaps.NONE);
     }
 
@@ -97,6 +100,7 @@ public record ReplicaMetadata(
                 released.leases,
                 certified,
                 released.doubted,
+                in.string(),
                 SavedGaps.readFrom(in));
     }
 
@@ -121,12 +125,12 @@ public record ReplicaMetadata(
                 (depot, _) -> out.string(depot.name()).varLong(depot.version()).varLong(depot.absentMillis()));
         doubted.writeTo(out);
         depots.forEach(depot -> out.string(depot.certificate()));
-        gaps.writeTo(out);
+        gaps.writeTo(out.string(confirmer));
         disk.replace(FILE, ChecksummedFile.toBytes(out));
     }
 
     private ReplicaMetadata doubting(Doubt least) {
         return new ReplicaMetadata(
-                true, membership, contacts, confirmed, List.of(), depots, doubted, gaps.doubting(least));
+                true, membership, contacts, confirmed, List.of(), depots, doubted, confirmer, gaps.doubting(least));
     }
 }
