@@ -159,6 +159,8 @@ def a_train_that_never_stays(trial):
 
 def between_partitioned_depots(trial, abandoned):
     east, west = two_depots(trial.fleet)
+    # A depot compacts only what another holds too, so each side of the partition has two.
+    trial.fleet.depot("depot-east-2").dials(east), trial.fleet.depot("depot-west-2").dials(west)
     rover, local = trial.fleet.train("rover").dials(east, west), trial.fleet.train("local").dials(west)
     trial.fleet.start()
     load, eastern, western = Load(trial), Overwrites(trial, east), Overwrites(trial, west, "signals")

@@ -110,7 +110,7 @@ class BusyYardTest extends Yard {
                 .findFirst()
                 .orElseThrow();
         trains.remove(slow);
-        slow.slowDown(Lane.COMMIT, 2_000);
+        slow.slowDown(Lane.COMMIT, 1_000, 2_000);
         for (int batch = 0; batch < 400; batch++) {
             save(depot, 5);
         }
