@@ -100,9 +100,17 @@ class OnlyCopyTest {
             assertFalse(folder.quarantine().clearIfSpent());
         }
 
-        Files.move(file("salvage"), dir.resolve("kept"));
         try (var depot = depot()) {
-            assertEquals("current", depot.get(RECORD).expect(404).header("Tideline-State"));
+            assertRestoring(depot);
+            depot.call("POST", "/v1/accept-loss?force=true", "").expect(200);
+        }
+        try (var depot = depot()) {
+            assertEquals(
+                    "current",
+                    depot.get(RECORD + "?wait_for=current&timeout=60s")
+                            .expect(404)
+                            .header("Tideline-State"));
+            assertTrue(Files.exists(file("salvage")));
         }
     }
 

@@ -178,12 +178,21 @@ class RecoveryFromDamageTest {
 
         try (var depot = TestServer.depot(dir, "depot")) {
             try (var train = train(depot.listenAddress())) {
+                eventually(
+                        "the writes before the gap are sent",
+                        () -> depot.get("/v1/export").text().lines().count() == 5 * 40);
                 assertEquals(
                         5 * 40,
-                        train.get("/v1/export?wait_for=current&timeout=60s")
+                        train.get("/v1/export?allow_partial=true")
                                 .text()
                                 .lines()
                                 .count());
+                var status = train.get("/v1/status").json();
+                assertEquals("restoring", status.get("state").asText());
+                assertEquals("lost-writes", status.at("/waiting_for/0/reason").asText());
+                assertTrue(status.get("unsent_writes").asInt() >= 6 * 40, status.toString());
+                assertTrue(status.get("salvage_waiting").asBoolean());
+                train.call("POST", "/v1/accept-loss", "").expect(409);
             }
             assertEquals(1, problems().size());
             var lines = new StringWriter();
@@ -192,6 +201,14 @@ class RecoveryFromDamageTest {
             }
             depot.call("POST", "/v1/batch", lines.toString()).expect(200);
             depot.get("/v1/records/notes/439").expect(200);
+
+            try (var train = train(depot.listenAddress())) {
+                var accepted =
+                        train.call("POST", "/v1/accept-loss", "").expect(200).json();
+                assertTrue(accepted.get("given_up").toString().contains("240"), accepted.toString());
+                train.get("/v1/records/notes/439?wait_for=current&timeout=60s").expect(200);
+            }
+            assertEquals(1, problems().size(), "nothing was deleted");
         }
     }
 

@@ -20,7 +20,8 @@ import tideline.server.offline.UnplacedWrites;
         description = {
             "Prints the writes of a damaged log or store that the replica could not take back by itself.",
             "That happens when they follow a write that was destroyed before any peer had it. Look them over,"
-                    + " give them to 'tideline import', and then delete DIR/salvage while the replica is stopped."
+                    + " give them to 'tideline import' on another replica, start this one, and run 'tideline accept-loss'."
+                    + " Then delete DIR/salvage while the replica is stopped."
         })
 public final class SalvageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The data folder of a stopped replica.")

@@ -44,6 +44,7 @@ class NewerFormatsTest {
             Restore.run(new BackupReader(in, _ -> {}), release.root().resolve("restored/depot-1"), "depot-1");
         }
         try (var depot = release.serve("restored/depot-1")) {
+            depot.call("POST", "/v1/accept-loss", "").expect(200);
             assertIsTheAgedDepot(depot);
         }
     }

@@ -4,7 +4,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
-import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
@@ -59,7 +58,7 @@ public final class MetadataSaver {
             saving = true;
             triedMillis = env.nowMillis();
             Runnable save = () -> metadata.save(env.storage().disk());
-            env.loop().offload(Lane.COMMIT, () -> DiskRoom.suffices(save), done -> {
+            env.runRetryable(Lane.COMMIT, "saving the metadata", save, done -> {
                 saving = false;
                 failed = !done;
                 saved = done ? metadata : saved;
