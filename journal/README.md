@@ -9,6 +9,7 @@ What older pages call a *removal* is now a tombstone.
 - [Why "ahead" and "unknown" start a reverse delta](ahead-and-unknown.md)
 - [Clock lineage](clock-lineage.md)
 - [An empty disk against promise 3](empty-disk.md)
+- [What a replica knows that it lacks](known-gaps.md)
 - [Finding the start of a delta](log-index.md)
 - [The depot tree, and saying "current" down a chain](depot-tree.md)
 - [Agreeing on a version with a release that cannot](link-versions.md)

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileTrees;
+import tideline.log.SalvagedLog;
 import tideline.server.Config.Security;
 import tideline.server.offline.UnplacedWrites;
 import tideline.server.offline.Verification;
@@ -198,6 +199,7 @@ class RecoveryFromDamageTest {
             var lines = new StringWriter();
             try (DataFolder folder = DataFolder.open(file(""), "train")) {
                 assertEquals(5 * 40, UnplacedWrites.print(folder, lines));
+                folder.quarantine().logs().forEach(SalvagedLog::markPrinted);
             }
             depot.call("POST", "/v1/batch", lines.toString()).expect(200);
             depot.get("/v1/records/notes/439").expect(200);
