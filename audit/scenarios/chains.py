@@ -43,7 +43,7 @@ def states_down_a_chain(trial):
     becomes(trial, "current", train, "catching-up", 3, "three links from a backlog")
     for link in bridge:
         link.cut()
-    becomes(trial, "current", train, "current", 12, "the link with the backlog dropped")
+    stays(trial, "current", [train], ["catching-up"], 12, "the link with the backlog dropped")
     fleet.heal()
     trial.converges("a second backlog")
 

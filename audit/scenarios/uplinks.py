@@ -155,7 +155,8 @@ def moving_to_another_depot(trial):
             west.shows(last)
         for train in trains:
             train.links[east].heal()
-        trial.check("checker", until(lambda: all(train.state() == "catching-up" for train in trains) and any(map(place, trains)), 30), "no queue")
+        behind = "catching-up" if west_has_it else "offline"  # as their depot is
+        trial.check("checker", until(lambda: all(train.state() == behind for train in trains) and any(map(place, trains)), 30), "no queue")
         watchers = [spawn(never_current_without, trial, train, name, f"west has it: {west_has_it}", 0, "moving") for train in trains]
         before = sent_by(west, trains)
         for train in trains:

@@ -107,8 +107,8 @@ public final class PeerClaims {
         return mayHaveLapsed.getAsBoolean();
     }
 
-    boolean isPeerCutOff() {
-        return peerIsCutOff;
+    boolean isPeerOffline() {
+        return peerIsCutOff && !peerIsRestoring;
     }
 
     boolean streamsFromRestoringDepot() {

@@ -87,7 +87,7 @@ public final class StateAudit {
                 neverRestored = !link.hasVouched();
             }
             if (link.isUp(nowMillis)) {
-                linkedToDepot |= link.isToDepot() && (settings.role() == Role.DEPOT || !link.isPeerCutOff());
+                linkedToDepot |= link.isToDepot() && (settings.role() == Role.DEPOT || !link.isPeerOffline());
                 if (state == ReplicaState.CURRENT) {
                     checkCurrent(link, shown, nowMillis);
                 }

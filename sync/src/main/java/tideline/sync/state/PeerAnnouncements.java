@@ -159,6 +159,11 @@ public final class PeerAnnouncements {
                 && (status.cutOff() || status.state() == ReplicaState.OFFLINE);
     }
 
+    /** One that is restoring says that instead. An older depot that only others dial never says offline itself. */
+    boolean isOffline() {
+        return isCutOff() && status() instanceof PeerStatus status && status.state() != ReplicaState.RESTORING;
+    }
+
     /** The depots, no longer linked, whose backlogs are all that the peer says that it lacks. */
     public List<String> absentDepots() {
         return peersLag.absent();

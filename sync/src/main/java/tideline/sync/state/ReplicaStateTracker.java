@@ -214,7 +214,7 @@ public final class ReplicaStateTracker {
 
     /** Until a depot's first heartbeat, nobody knows what it is missing itself. A train is no better off than its depot. */
     private boolean endsIsolation(PeerAnnouncements depot) {
-        return depot.heartbeat() == null ? !isCutOff() : env.isDepot() || !depot.isCutOff();
+        return depot.heartbeat() == null ? !isCutOff() : env.isDepot() || !depot.isOffline();
     }
 
     private boolean isCutOff() {

@@ -117,13 +117,11 @@ class NeighboursTest extends Yard {
 
     @RepeatedTest(SEEDS)
     void aFollowerIsCatchingUpWhileItsDepotIsRestoring() {
-        List<Machine> depots = addDepots(3);
+        List<Machine> depots = addDepots(2);
         List<Machine> trains = addYard(2, "depot-1");
-        fleet.network().isolate(depots.get(2));
-        for (Machine depot : depots.subList(0, 2)) {
-            depot.restore(DiskImage.blank());
-            depot.start();
-        }
+        fleet.network().separate(depots.get(0), depots.get(1));
+        depots.getFirst().restore(DiskImage.blank());
+        depots.getFirst().start();
         fleet.runFor(ofSeconds(20));
 
         assertEquals(1, fetchersAmong(trains).size());
