@@ -107,6 +107,24 @@ class PageIT {
     }
 
     @Test
+    void aVeryDeepValueHidesNoRecord() {
+        Records<Json> deep = fleet.depot().records("a-deep", Json.class);
+        deep.put(
+                "A", Json.parse("{\"trace\":" + "[".repeat(100_000) + "\"]\\\"\"" + "]".repeat(100_000) + ",\"z\":7}"));
+        deep.put("B", Json.parse("{}"));
+        try {
+            browser.open(fleet.depotUrl() + "/?deep#records");
+
+            browser.awaitText("#record-list", "B");
+            browser.awaitText("#record", "too deep to show");
+            browser.awaitText("#record .field:last-child", "7");
+        } finally {
+            deep.delete("A");
+            deep.delete("B");
+        }
+    }
+
+    @Test
     void aCrewOnAnotherOriginLogsADefectAndSettlesWhatItChangedInATunnel() {
         SmallFleet.Train train = fleet.trains().getFirst();
         site.add("train-1", train.process().api().url(), train.link());

@@ -3,6 +3,8 @@
 import { byId } from "./dom.js";
 
 const PATIENCE_MILLIS = 15_000;
+const DEEPEST = 200;
+const TOO_DEEP = "… too deep to show here …";
 
 /** The replica answered with an error, as opposed to not answering. */
 export class Refusal extends Error {
@@ -18,26 +20,40 @@ export async function get(path, parameters = {}) {
 
 /** As get, but numbers keep their spelling: resolving a conflict must not round the value that is chosen. */
 export async function getExactly(path, parameters) {
-  return parseExactly(await call(withQuery(path, parameters)));
+  return parseRecords(await call(withQuery(path, parameters)));
 }
 
 /** A record, and the ETag with which a write can be made conditional on it. */
 export async function getRecord(collection, id) {
   if (id === "." || id === "..") throw new Refusal("A browser cannot ask for this id. Use the command line.");
   const answer = await send(`v1/records/${collection}/${encodeURIComponent(id)}`);
-  return { ...parseExactly(await answer.text()), etag: answer.headers.get("ETag") };
+  return { ...parseRecords(await answer.text()), etag: answer.headers.get("ETag") };
 }
 
 export async function postExactly(path, body) {
-  return parseExactly(await call(path, { method: "POST", body: JSON.stringify(body) }, { "Content-Type": "application/json" }));
+  return parseRecords(await call(path, { method: "POST", body: JSON.stringify(body) }, { "Content-Type": "application/json" }));
 }
 
 export const parseExactly = (text) =>
   JSON.parse(text, (_, value, context) => (typeof value === "number" && context ? JSON.rawJSON(context.source) : value));
 
+const parseRecords = (text) => parseExactly(withoutDepths(text));
+
+/** A replica takes values of any depth, and one that overflows the browser's stack would hide its whole page. */
+function withoutDepths(text) {
+  let depth = 0;
+  return text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]|[^"[\]{}]+/g, (token) => {
+    if ((token === "[" || token === "{") && ++depth === DEEPEST) return JSON.stringify(TOO_DEEP);
+    const isShown = depth < DEEPEST;
+    if (token === "]" || token === "}") depth--;
+    return isShown ? token : "";
+  });
+}
+
 /** Goes through the batch call, since a browser would tidy an id such as ".." out of a path. */
 export async function write(edit) {
   if (!JSON.rawJSON) throw new Refusal("This browser would round large numbers. Use a newer one, or the command line.");
+  if (JSON.stringify(edit).includes(TOO_DEEP)) throw new Refusal("That value is not shown whole. Use the command line.");
   await call("v1/batch", { method: "POST", body: `${JSON.stringify(edit)}\n` }, { "Content-Type": "application/x-ndjson" });
 }
 
