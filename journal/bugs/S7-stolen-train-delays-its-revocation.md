@@ -15,11 +15,13 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-The files are watched on a thread of their own. Lists are checked outside the lock, at most 32 and 4 MiB from a message, and only if they would add something. A name that has sent a bad one is not heard for 10 s.
+The files are watched on a thread of their own. Lists are checked outside the lock, at most 32 and 4 MiB from a message, and one message of a name's at a time. A name that has sent a bad one is not heard for 10 s.
+
+The first mend looked whether a list would add anything before it checked the signature. The attacker made that take minutes, with serial numbers of one hash. Now only a list whose very bytes are known is passed over.
 
 ## Test
 
-`RevocationStoreTest.aPeerThatSendsABadList…`. The script passes.
+`RevocationStoreTest.aPeerThatSendsABadList…` and `aListIsJudgedByItsSignature…`. The script passes, as does the attacker's `thiefs-colliding-serials-stall-a-depot`.
 
 ## Attack
 

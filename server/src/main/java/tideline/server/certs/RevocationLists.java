@@ -69,11 +69,6 @@ final class RevocationLists {
         return entries.contains(new Entry(issuer, serial));
     }
 
-    /** Whether it would add nothing, whoever has signed it. */
-    boolean includes(X509CRL list) {
-        return entries.containsAll(entriesOf(list));
-    }
-
     int certificateCount() {
         return entries.size();
     }

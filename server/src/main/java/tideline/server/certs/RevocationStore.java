@@ -13,8 +13,10 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,7 @@ public final class RevocationStore implements Revocations {
     /** For those who have sent a bad list. Only the authority can make more names. */
     private final Map<String, Long> ignoredUntilNanos = new ConcurrentHashMap<>();
 
+    private final Set<String> beingChecked = ConcurrentHashMap.newKeySet();
     private final Path file;
     private volatile RevocationLists known = RevocationLists.EMPTY;
     private volatile List<X509Certificate> authorities = List.of();
@@ -122,29 +125,44 @@ public final class RevocationStore implements Revocations {
         return known.encoded();
     }
 
-    /** The peer may be a thief, so its lists are checked outside the lock, and can cost only so much. */
+    /**
+     * The peer may be a thief. So its lists are checked outside the lock, on one thread however many links it has, and
+     * nothing in a list is looked at before its signature.
+     */
     @Override
     public boolean merge(String peer, List<byte[]> lists) {
-        if (ignoredUntilNanos.get(peer) instanceof Long until && System.nanoTime() - until < 0) {
+        if (!beingChecked.add(peer)) {
             return false;
         }
+        try {
+            boolean isIgnored = ignoredUntilNanos.get(peer) instanceof Long until && System.nanoTime() - until < 0;
+            return !isIgnored && check(peer, lists.subList(0, Math.min(lists.size(), MAX_LISTS)));
+        } finally {
+            beingChecked.remove(peer);
+        }
+    }
+
+    private boolean check(String peer, List<byte[]> lists) {
         List<X509Certificate> checkedAgainst = authorities;
+        List<byte[]> checked = new ArrayList<>(known.encoded());
         List<X509CRL> signed = new ArrayList<>();
-        int bad = 0;
+        boolean anyIsBad = false;
         long bytes = 0;
-        for (byte[] encoded : lists.subList(0, Math.min(lists.size(), MAX_LISTS))) {
+        for (byte[] encoded : lists) {
             bytes += encoded.length;
-            if (bytes > MAX_BYTES || !(decode(encoded) instanceof X509CRL list)) {
-                bad++;
-            } else if (!known.includes(list)) {
-                if (Credentials.isSigned(list, checkedAgainst)) {
-                    signed.add(list);
-                } else {
-                    bad++;
-                }
+            if (checked.stream().anyMatch(other -> Arrays.equals(other, encoded))) {
+                continue;
+            }
+            checked.add(encoded);
+            if (bytes <= MAX_BYTES
+                    && decode(encoded) instanceof X509CRL list
+                    && Credentials.isSigned(list, checkedAgainst)) {
+                signed.add(list);
+            } else {
+                anyIsBad = true;
             }
         }
-        if (bad > 0) {
+        if (anyIsBad) {
             ignoredUntilNanos.put(peer, System.nanoTime() + IGNORED_FOR.toNanos());
             LOG.warn("ignored a revocation list from {} that no authority in {} has signed", peer, Pem.AUTHORITY);
         }

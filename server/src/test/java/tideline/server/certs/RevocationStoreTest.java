@@ -89,6 +89,16 @@ class RevocationStoreTest {
     }
 
     @Test
+    void aListIsJudgedByItsSignatureBeforeAnythingInItIsLookedAt() throws Exception {
+        byte[] forgedAndEmpty = beforeAnyRevocation.revocations().getFirst().getEncoded();
+        forgedAndEmpty[forgedAndEmpty.length - 1] ^= 1;
+
+        assertFalse(store.merge("thief", List.of(forgedAndEmpty)));
+
+        assertFalse(store.merge("thief", revoke(authority, authorityFolder, "first")));
+    }
+
+    @Test
     void onlyKeysAreKeptFromOtherUsers() throws Exception {
         authority.revoke(List.of("first"));
 
