@@ -37,10 +37,10 @@ export async function answerTo<T>(
     signal?.throwIfAborted();
     throw failureOfFetch(cause);
   });
+  // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
+  const state = response.headers.get("Tideline-State") as State | null;
+  if (!state) throw new NoAnswer(`something else did, with HTTP ${response.status}`);
   if (!response.ok) {
-    // A proxy may have passed a write on before it failed, and its 404 says nothing of any record.
-    const state = response.headers.get("Tideline-State") as State | null;
-    if (!state) throw new NoAnswer(`something else did, with HTTP ${response.status}`);
     const detail = (error as { detail?: string } | undefined)?.detail ?? `HTTP ${response.status}`;
     throw new Refused(response.status, detail, state);
   }

@@ -33,7 +33,6 @@ export async function save(
       throw new NoAnswer(`it cannot tell whether it had saved this before. It now says: ${error.message}`);
     throw error;
   });
-  if (!Array.isArray(data?.tags)) throw new NoAnswer("something else did");
   return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
 }
 

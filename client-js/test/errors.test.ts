@@ -27,7 +27,7 @@ test("a write whose connection broke may have been saved", async (t) => {
 
 test("a proxy's error says nothing of a write or a record", async () => {
   for (const status of [200, 404, 502, 504]) {
-    const fetch = async () => new Response("<html/>", { status });
+    const fetch = async () => new Response("{}", { status });
     const notes = new Tideline({ url: "http://proxy", fetch }).collection("notes");
     await assert.rejects(notes.put("N1", {}), { name: "NoAnswer" });
     await assert.rejects(notes.get("N1"), { name: "NoAnswer" });

@@ -234,13 +234,21 @@ const entered = () => ({
  */
 const unconfirmed = new Map();
 
-async function logOnce(id, defect) {
-  const body = { ...defect, status: "open", logged_at: new Date().toISOString() };
+async function logOnce(key, defect) {
+  if (!unconfirmed.has(key)) unconfirmed.set(key, newId());
+  const id = unconfirmed.get(key);
+  const open = { ...defect, status: "open" };
   try {
-    await save({ op: "put", id, body, if_none_match: "*" });
+    await save({ op: "put", id, body: { ...open, logged_at: new Date().toISOString() }, if_none_match: "*" });
   } catch (error) {
-    // Only an earlier press can have made it, and somebody may have changed it since.
     if (error.status !== 412) throw error;
+    // An earlier press has made it. If it has since been fixed or rated anew, the crew is reporting it again.
+    const { body } = await call("GET", evenIfPartial(`records/${COLLECTION}/${id}`)).catch(({ message }) => {
+      throw new Error(message);
+    });
+    if (Object.keys(open).every((field) => body[field] === open[field])) return;
+    unconfirmed.delete(key);
+    await logOnce(key, defect);
   }
 }
 
@@ -248,8 +256,7 @@ form.onsubmit = async (event) => {
   event.preventDefault();
   const defect = entered();
   const key = JSON.stringify(defect);
-  if (!unconfirmed.has(key)) unconfirmed.set(key, newId());
-  if (await attempt(() => logOnce(unconfirmed.get(key), defect))) {
+  if (await attempt(() => logOnce(key, defect))) {
     unconfirmed.delete(key);
     // The crew may have begun on the next defect meanwhile.
     if (JSON.stringify(entered()) === key) form.reset();

@@ -30,9 +30,9 @@ export async function send(method, path, body) {
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
-  if (answer.ok) return answer;
   // A proxy may have passed the request on, and a replica that has failed may have saved it.
   if (!answer.headers.has("Tideline-State") || answer.status === 500) throw new Error(`HTTP ${answer.status}`);
+  if (answer.ok) return answer;
   throw new Refusal((await answer.json()).detail, answer.status);
 }
 

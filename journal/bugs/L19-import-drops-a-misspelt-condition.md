@@ -14,7 +14,7 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-`ImportLine` refuses unknown and repeated keys, values of the wrong type, and a condition or a delete on an index. It lets pass the keys that an export or `--json` prints.
+`ImportLine` refuses unknown and repeated keys, values of the wrong type, and a condition or a delete on an index. `"if_match":null` is refused too, here and in a batch, since the attacker got it from a listed record. It lets pass the keys that an export or `--json` prints.
 
 ## Test
 

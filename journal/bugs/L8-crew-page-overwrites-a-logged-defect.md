@@ -16,6 +16,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 The page keeps an id for each set of entries whose answer is outstanding, and puts with `if_none_match`. Another defect gets another id. The same one, pressed again, meets 412, which only its own earlier press can have caused.
+That counts as saved only while the record is still open and as it was entered. Otherwise it is logged anew: the attacker had a defect dropped that was fixed and came back.
 The form is cleared only if it still holds what was saved.
 
 The suspicion about `severityOf` was right: a value such as `{"toString":0}` threw. The page now prints any value as JSON, and rates anything that is no number as 0.

@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-In both clients and both pages, an error without `Tideline-State` is no answer, and so is a success that cannot be read. That goes for a proxy's 404 too, which passed for a missing record.
+In both clients and both pages, an answer without `Tideline-State` is no answer. That goes for a proxy's 404 too, which passed for a missing record. The first mend asked this only of errors, and the attacker emptied an export with a proxy's empty 200.
 
 ## Test
 
-`TidelineTest.aProxysAnswerSaysNothingOfAWriteOrARecord`, and its like in `client-js`. The script passes in all three modes.
+`TidelineTest.aProxysAnswerSaysNothingOfAWriteOrARecord`, and its like in `client-js`. The script passes in all three modes, as does the attacker's `proxys-empty-200-empties-an-export`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-A proxy that strips the header turns every refusal into `NoAnswer`.
+A proxy must pass the header on, as they do unless told otherwise.

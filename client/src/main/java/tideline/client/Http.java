@@ -104,7 +104,7 @@ final class Http implements AutoCloseable {
         try {
             return Json.read(answer.body(), type);
         } catch (IllegalArgumentException _) {
-            throw noAnswer("something other than a replica answered, or the answer was cut short");
+            throw noAnswer("the answer was cut short");
         }
     }
 
@@ -152,12 +152,13 @@ final class Http implements AutoCloseable {
 
     private ClassicHttpResponse open(HttpUriRequestBase request) throws IOException {
         ClassicHttpResponse response = client.executeOpen(null, request, null);
+        // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
+        if (!response.containsHeader("Tideline-State")) {
+            request.cancel();
+            throw noAnswer("something other than a replica answered, with HTTP " + response.getCode());
+        }
         if (response.getCode() != 200 && response.getCode() != 202) {
-            String problem = readAndClose(response);
-            // A proxy may have passed a write on before it failed, and its 404 says nothing of any record.
-            throw response.containsHeader("Tideline-State")
-                    ? refusal(response.getCode(), problem)
-                    : noAnswer("something other than a replica answered, with HTTP " + response.getCode());
+            throw refusal(response.getCode(), readAndClose(response));
         }
         return response;
     }

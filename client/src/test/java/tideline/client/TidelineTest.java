@@ -129,6 +129,8 @@ class TidelineTest {
             replica.aProxyAnswers(status);
             assertThrows(NoAnswer.class, () -> defects.delete("D1"));
         }
+        replica.aProxyAnswers(200);
+        assertThrows(NoAnswer.class, replica.client::export);
         replica.aProxyAnswers(404);
         assertThrows(NoAnswer.class, () -> defects.get("D1"));
     }

@@ -32,6 +32,9 @@ record ImportLine(Edit edit, boolean hasConflicts) {
                 throw new IllegalArgumentException("leave out \"" + name + "\": a line may have " + OF_A_WRITE);
             }
         }
+        if (members.get("if_match") instanceof Json condition && condition.equals(NULL)) {
+            throw new IllegalArgumentException("\"if_match\" is null. Only `get` gives a record's ETag");
+        }
         members.values().removeIf(NULL::equals);
         if (!(string(members, "collection") instanceof String collection)
                 || !(string(members, "id") instanceof String id)) {

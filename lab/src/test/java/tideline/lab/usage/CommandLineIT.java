@@ -187,7 +187,13 @@ class CommandLineIT {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"\"if-match\":\"x\"", "\"Op\":\"patch\"", "\"op\":0", "\"if_match\":\"x\",\"if_match\":null"})
+            strings = {
+                "\"if-match\":\"x\"",
+                "\"Op\":\"patch\"",
+                "\"op\":0",
+                "\"if_match\":null",
+                "\"if_match\":\"x\",\"if_match\":null"
+            })
     void anImportRefusesALineThatItDoesNotUnderstand(String member) throws Exception {
         String line = "{\"collection\":\"misspelt\",\"id\":\"1\",\"body\":{}," + member + "}";
         Path file = Files.writeString(folder.resolve("misspelt.ndjson"), line);

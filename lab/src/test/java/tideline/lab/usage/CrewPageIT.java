@@ -183,6 +183,11 @@ class CrewPageIT {
                 .map(defect -> defect.body().members().get("note").as(String.class))
                 .toList();
         assertEquals(List.of("Broken rail", "Weeds"), notes);
+
+        browser.click(".defect:last-child button");
+        browser.awaitNone(".defect + .defect");
+        log("Broken rail");
+        browser.awaitText("#defects", "Broken rail");
     }
 
     @Test

@@ -199,7 +199,7 @@ class PageIT {
                     Array.from({ length: total }, (_, i) => ({ ...train, ...describe(i), name: `train-${first + i}` }));
                   const link = (i) => ({ linked: true, state: i < 700 ? "catching-up" : "current" });
                   const absence = (i) => ({ linked: false, last_seen_seconds: 60, unsent_writes: 0, seconds_until_snapshot: (399 - i) * 50 });
-                  return Response.json({ ...fleet, replicas: [...trains(1, 2000, link), ...trains(2001, 400, absence)] });
+                  return Response.json({ ...fleet, replicas: [...trains(1, 2000, link), ...trains(2001, 400, absence)] }, { headers: { "Tideline-State": "current" } });
                 };
                 """);
 

@@ -81,8 +81,8 @@ async function send(url, request = {}, headers = {}) {
     headers: token ? { ...headers, Authorization: `Bearer ${token}` } : headers,
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
-  if (answer.ok) return answer;
   if (!answer.headers.has("Tideline-State")) throw new Error(`Something other than the replica answered, with HTTP ${answer.status}.`);
+  if (answer.ok) return answer;
   if (answer.status === 401) askForToken(token ? "This replica does not know that token." : "This replica needs a token.");
   if (answer.status === 403) askForToken("That token may not do this. Enter one that may write.");
   throw new Refusal((await answer.json()).detail, answer.status);

@@ -92,6 +92,13 @@ class ConditionalWritesTest {
     }
 
     @Test
+    void aMissingETagIsNotTakenForNoCondition() throws Exception {
+        String line = "{\"op\":\"delete\",\"collection\":\"c\",\"id\":\"listed\",\"if_match\":null}";
+
+        depot.call("POST", "/v1/batch", line).expect(400);
+    }
+
+    @Test
     void eachLineOfABatchSeesThoseBeforeItAndOneFailureFailsThemAll() throws Exception {
         depot.put("/v1/records/c/old", "{}").expect(200);
         String unchanged = "\"if_match\":" + TestServer.JSON.writeValueAsString(etag("/v1/records/c/old"));

@@ -86,7 +86,10 @@ final class BatchParser {
         return end;
     }
 
-    /** The members of one line, in whatever order they come. A null one counts as left out. */
+    /**
+     * The members of one line, in whatever order they come. A null one counts as left out, but for
+     * {@code if_match}: that is what a script gets when it asks a listed record for its ETag.
+     */
     private static final class Line {
         private static final List<String> MEMBERS =
                 List.of("op", "collection", "id", "body", "merge", "resolves", "if_match", "if_none_match");
@@ -116,7 +119,7 @@ final class BatchParser {
                 }
                 seen[index] = true;
                 json.require(':');
-                if (json.isAt('n')) {
+                if (json.isAt('n') && !member.equals("if_match")) {
                     json.value();
                 } else {
                     readMember(member, json);
