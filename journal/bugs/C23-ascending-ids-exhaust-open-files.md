@@ -14,11 +14,11 @@ A flush that overlaps no older file goes straight to RocksDB's last level, which
 
 ## Mend
 
-RocksDB may keep at most a quarter of the process's descriptors open. Once a minute `SmallFiles` looks for 32 or more neighbouring files under 4 MB in the last level, and has them merged, 256 at a time, so a store that already has thousands shrinks too.
+RocksDB may keep at most a quarter of the process's descriptors open. While all tables fit in that, each is still opened at the start, so that a lost one is found then. Once a minute `SmallFiles` looks for 32 or more neighbouring small files in the last level, and has them merged, 256 at a time, so a store that already has thousands shrinks too.
 
 ## Test
 
-`FileGrowthTest.theFilesOfIdsThatOnlyAscendAreMerged` and `mostOfTheDescriptorsAreLeftForLinksAndClients`, which both failed without the mend. The script passes, also with `--control`. It ends before the first merge is due, so it shows only the bound.
+`FileGrowthTest.theFilesOfIdsThatOnlyAscendAreMerged`, which failed without the mend, `theOpenTablesHaveABound`, and `anOldTableThatIsLostIsStillFoundAtTheStart`, which failed with the first mend. The script passes, also with `--control` (first mend). It ends before the first merge is due, so it shows only the bound.
 
 ## Attack
 

@@ -14,11 +14,13 @@ A train with 20 MB of much rewritten records filled a disk of 300 MB with replac
 
 ## Mend
 
-It lets at most an eighth of the free space pile up, and looks again before each flush. So merges come sooner as the disk fills, while there is still room for their output. A disk that an earlier release has already filled in this way still needs room to be made on it once.
+It lets at most an eighth of the free space pile up, and looks again before each flush. Its files shrink in step, so that each round needs little room. With under 1 GB free, a flush waits for the round that is running.
+The first mend had only the lower trigger, and an attack filled the disk all the same, since flushes outran the round. A disk that an earlier release has already filled in this way still needs room to be made on it once.
 
 ## Test
 
-`FileGrowthTest.replacedValuesAreMergedAwayBeforeTheyFillASmallDisk`. Without the mend its store passed half of the disk. The script passes, also with `--control`.
+`FileGrowthTest.replacedValuesAreMergedAwayBeforeTheyFillADiskThatIsAThirdFull`, which fails with the first mend alone. The script passes, also with `--control` (first mend), and so does the attack's copy with 95 MB of records on the 300 MB.
+With 143 MB the store stayed at 171 MB. But on a busy machine the train fell behind a log of 10 s, had only 54 MB free for its snapshot, and was not current 60 s later. It was after a restart.
 
 ## Attack
 
@@ -26,4 +28,4 @@ None yet.
 
 ## Cost
 
-With under 8 GB free, or 32 GB during a backlog, the store merges more often. That was not measured.
+With under 8 GB free, or 32 GB during a backlog, the store merges more often, and with under 1 GB a backlog is applied no faster than it is merged. That was not measured.

@@ -1,14 +1,18 @@
 package tideline.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.export;
 import static tideline.store.TestReplica.key;
 import static tideline.store.TestReplica.put;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -20,12 +24,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.work.StoreHost;
 import tideline.store.work.SystemHost;
 
@@ -69,35 +75,48 @@ class FileGrowthTest {
     }
 
     @Test
-    void mostOfTheDescriptorsAreLeftForLinksAndClients() {
-        int[] mostOpen = {0};
-        reopenOn(new SystemHost() {
-            @Override
-            public RocksDB open(Options options, Path folder) throws RocksDBException {
-                RocksDB db = super.open(options, folder);
-                mostOpen[0] = options.maxOpenFiles();
-                return db;
-            }
-        });
+    void theOpenTablesHaveABound() throws IOException {
+        File newest = Collections.max(
+                Arrays.asList(replica.folder.toFile().listFiles((_, name) -> name.startsWith("OPTIONS"))));
 
-        assertTrue(mostOpen[0] > 0, "there is no bound");
+        assertTrue(
+                Files.readAllLines(newest.toPath()).stream().anyMatch(line -> line.matches(" *max_open_files=[0-9]+")));
     }
 
     @Test
-    void replacedValuesAreMergedAwayBeforeTheyFillASmallDisk() throws InterruptedException {
+    void anOldTableThatIsLostIsStillFoundAtTheStart() {
+        for (int flush = 0; flush < 25; flush++) {
+            replica.write(List.of(put("%04d".formatted(flush), "n", "1")), 0);
+            replica.store.flush();
+        }
+        assertTrue(tables().stream().sorted().toList().get(5).delete());
+
+        assertThrows(StoreDamagedException.class, () -> reopenOn(new SystemHost()));
+    }
+
+    @Test
+    void replacedValuesAreMergedAwayBeforeTheyFillADiskThatIsAThirdFull() {
         reopenOn(new SystemHost() {
             @Override
             public long freeBytes(Path folder) {
                 return DISK_BYTES - tableBytes();
             }
+
+            @Override
+            public RocksDB open(Options options, Path folder) throws RocksDBException {
+                // As on a busy machine, flushes would outrun the merging.
+                try (RateLimiter slow = new RateLimiter(20 << 20)) {
+                    return super.open(options.setRateLimiter(slow), folder);
+                }
+            }
         });
 
-        for (int round = 0; round < 100; round++) {
-            replica.write(IntStream.range(0, 20).mapToObj(this::reading).toList(), 0);
+        for (int flush = 0; flush < 40; flush++) {
+            int first = flush % 10 * 40;
+            replica.write(
+                    IntStream.range(first, first + 40).mapToObj(this::reading).toList(), 0);
             replica.store.flush();
-            while (tableBytes() > DISK_BYTES / 2) {
-                Thread.sleep(50);
-            }
+            assertTrue(tableBytes() < DISK_BYTES, tableBytes() + " bytes for 20 MB of records");
         }
     }
 

@@ -10,7 +10,7 @@ import org.rocksdb.RocksDBException;
 /**
  * Sets how much may pile up before RocksDB merges it. A round rewrites all the older rows that the new files lie among,
  * however few those files are, so during a backlog the rounds are made rare. But a round needs room for its output
- * before it frees any, so they come sooner as the disk fills. For one thread at a time.
+ * before it frees any, so as the disk fills they come sooner and are smaller. For one thread at a time.
  */
 final class CompactionTuner {
     /** A round starts when the unmerged files reach either figure. */
@@ -22,18 +22,28 @@ final class CompactionTuner {
         Threshold withRoomIn(long freeBytes) {
             return new Threshold(files, Math.clamp(Long.highestOneBit(freeBytes / SHARE_OF_FREE), LEAST_BYTES, bytes));
         }
+
+        /** A round takes whole files, and frees none of them until it has rewritten them all. */
+        long fileBytes() {
+            return Math.clamp(bytes / 8, LEAST_BYTES, LARGEST_FILE_BYTES);
+        }
     }
 
     /** The rest is for the round's output, and for what is flushed while it runs. */
     private static final int SHARE_OF_FREE = 8;
 
     private static final long LEAST_BYTES = 1 << 20;
+    private static final long LARGEST_FILE_BYTES = 32 << 20;
+
+    /** With less than this free, a few flushes could take the room that a round needs. */
+    private static final long CRAMPED_BYTES = 1 << 30;
+
     private static final long POLL_NANOS = 50_000_000;
 
     private final RocksDB db;
     private final LongSupplier freeBytes;
     private final UnmergedFiles unmerged = new UnmergedFiles();
-    private Threshold threshold = Threshold.STEADY;
+    private volatile Threshold threshold = Threshold.STEADY;
 
     CompactionTuner(RocksDB db, LongSupplier freeBytes) {
         this.db = db;
@@ -47,6 +57,7 @@ final class CompactionTuner {
                 db.setOptions(MutableColumnFamilyOptions.builder()
                         .setLevel0FileNumCompactionTrigger(wanted.files())
                         .setMaxBytesForLevelBase(wanted.bytes())
+                        .setTargetFileSizeBase(wanted.fileBytes())
                         .build());
                 threshold = wanted;
             } catch (RocksDBException _) {
@@ -73,14 +84,20 @@ final class CompactionTuner {
         }
     }
 
+    /** The size at which a round now begins a new file. From any thread. */
+    long fileBytes() {
+        return threshold.fileBytes();
+    }
+
     void noteInstall() {
         unmerged.noteInstall();
     }
 
-    /** Waits while it is at work and far behind, since each file that it has yet to merge costs memory. */
+    /** Waits while it is at work and short of room, or so far behind that the files still to merge cost much memory. */
     void awaitRoom() {
         try {
-            while (unmerged.areTooMany(Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")))
+            while ((unmerged.areTooMany(Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")))
+                            || freeBytes.getAsLong() < CRAMPED_BYTES)
                     && db.getLongProperty("rocksdb.num-running-compactions") > 0) {
                 LockSupport.parkNanos(POLL_NANOS);
             }

@@ -188,7 +188,9 @@ public final class RocksDatabase implements AutoCloseable {
 
     /** A range of keys that lies in many small files, if there is one. */
     public Optional<KeyRange> rangeInSmallFiles() {
-        return Optional.ofNullable(writable).flatMap(open -> SmallFiles.worthMerging(open.db()));
+        return Optional.ofNullable(writable)
+                .flatMap(open -> SmallFiles.worthMerging(
+                        open.db(), open.compactionTuner().fileBytes()));
     }
 
     /**

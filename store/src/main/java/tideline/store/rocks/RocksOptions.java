@@ -35,7 +35,7 @@ final class RocksOptions implements AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setLevel0FileNumCompactionTrigger(CompactionTuner.Threshold.STEADY.files())
                 .setMaxBytesForLevelBase(CompactionTuner.Threshold.STEADY.bytes())
-                .setTargetFileSizeBase(32 * MIB)
+                .setTargetFileSizeBase(CompactionTuner.Threshold.STEADY.fileBytes())
                 // These guard the memtable, which is never written; reaching them would only slow an ingest.
                 .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
                 .setLevel0StopWritesTrigger(Integer.MAX_VALUE)

@@ -11,7 +11,8 @@ import tideline.store.row.KeyRange;
  * each does if ids only ascend, and RocksDB never merges such files, so there would be one for every flush ever made.
  */
 final class SmallFiles {
-    private static final long SMALL_BYTES = 4 << 20;
+    /** Of the size at which a merge now begins a new file. Its output must not count as small again. */
+    private static final int SMALL_ONE_IN = 8;
 
     /** So many neighbours are merged into one, which is rewritten for every so many flushes until it is large. */
     private static final int WORTH_MERGING = 32;
@@ -22,13 +23,14 @@ final class SmallFiles {
     private SmallFiles() {}
 
     /** From the first key of some neighbouring small files to their last. */
-    static Optional<KeyRange> worthMerging(RocksDB db) {
+    static Optional<KeyRange> worthMerging(RocksDB db, long fileBytes) {
+        long smallBytes = fileBytes / SMALL_ONE_IN;
         List<SstFileMetaData> files =
                 db.getColumnFamilyMetaData().levels().getLast().files();
         for (int first = 0, end = 0; first < files.size(); first = ++end) {
             while (end < files.size()
                     && end - first < MOST_AT_ONCE
-                    && files.get(end).size() < SMALL_BYTES) {
+                    && files.get(end).size() < smallBytes) {
                 end++;
             }
             if (end - first >= WORTH_MERGING) {

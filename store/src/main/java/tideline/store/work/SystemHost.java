@@ -10,11 +10,13 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.base.disk.FileTrees;
 
 /** The machine that the store really runs on. */
 public class SystemHost implements StoreHost {
@@ -57,7 +59,17 @@ public class SystemHost implements StoreHost {
 
     @Override
     public RocksDB open(Options options, Path folder) throws RocksDBException {
-        return RocksDB.open(options.setMaxOpenFiles(mostOpenTables()), folder.toString());
+        int most = mostOpenTables();
+        // Only with no bound does it open every table now, and so find a lost one while the log may still make up for
+        // it.
+        boolean allFit = FileTrees.children(folder).size() <= most;
+        RocksDB db = RocksDB.open(options.setMaxOpenFiles(allFit ? -1 : most), folder.toString());
+        try {
+            db.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(most).build());
+        } catch (RocksDBException _) {
+            // The bound is in force before it is written to a file, which a full disk refuses.
+        }
+        return db;
     }
 
     @Override
