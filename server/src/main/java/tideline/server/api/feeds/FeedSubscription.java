@@ -2,7 +2,6 @@ package tideline.server.api.feeds;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,14 +13,10 @@ import tideline.clock.ClockMap;
 import tideline.clock.TickRanges;
 import tideline.log.LogExtent;
 import tideline.log.LogRead;
-import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.record.block.DecodedBlock;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.feeds.ChangeFeeds.Cursor;
-import tideline.server.api.json.JsonOutput;
-import tideline.server.api.json.RecordWriter;
 import tideline.server.http.Request;
 import tideline.server.http.SpooledOutput;
 import tideline.sync.host.Storage;
@@ -33,7 +28,6 @@ import tideline.sync.host.Storage;
  */
 final class FeedSubscription {
     private static final int READ_BYTES = 64 * 1024;
-    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -42,7 +36,7 @@ final class FeedSubscription {
 
     private record Advanced(long position) implements Step {}
 
-    private record Unreadable(long position, TickRanges writes) implements Step {}
+    private record Unreadable(TickRanges writes) implements Step {}
 
     private record Lost(String reason, String why) implements Step {}
 
@@ -50,7 +44,7 @@ final class FeedSubscription {
     private final Storage storage;
     private final ChangeFeeds changeFeeds;
     private final Request request;
-    private final @Nullable String collection;
+    private final ChangeWriter changes;
     private final SpooledOutput out;
     private final CausalContext nothing;
     private CausalContext readable;
@@ -66,7 +60,7 @@ final class FeedSubscription {
         this.storage = replica.storage();
         this.changeFeeds = changeFeeds;
         this.request = request;
-        this.collection = collection;
+        this.changes = new ChangeWriter(storage.lineage(), collection, out);
         this.out = out;
         this.nothing = new CausalContext(storage.lineage(), ClockMap.EMPTY);
         this.readable = nothing;
@@ -108,9 +102,9 @@ final class FeedSubscription {
         Thread.yield();
         return switch (step) {
             case Advanced(long position) -> cursor.at(position);
-            case Unreadable(long position, TickRanges writes) -> {
+            case Unreadable(TickRanges writes) -> {
                 awaitReadable(held -> held.covers(writes));
-                yield cursor.at(position);
+                yield cursor;
             }
             case Lost(String reason, String why) -> reset(reason, why);
         };
@@ -131,38 +125,13 @@ final class FeedSubscription {
 
     /** @param start the position of the first block, which may be before the cursor */
     private Step write(List<Block> blocks, long start, Cursor from) throws IOException {
-        long startNanos = System.nanoTime();
-        long position = start;
-        for (Block block : blocks) {
-            if (!isReadable(held -> held.covers(block.ranges()))) {
-                return new Unreadable(Math.max(position, from.position()), block.ranges());
-            }
-            position = write(block.decoded(), position, from);
-            if (out.isClientBehind() || System.nanoTime() - startNanos > SLICE_NANOS) {
-                break;
-            }
+        List<Block> shown = blocks.stream()
+                .takeWhile(block -> isReadable(held -> held.covers(block.ranges())))
+                .toList();
+        if (shown.isEmpty() && !blocks.isEmpty()) {
+            return new Unreadable(blocks.getFirst().ranges());
         }
-        return new Advanced(position);
-    }
-
-    /** Returns the position reached, which is short of the batch's end only if the client is behind. */
-    private long write(DecodedBlock decoded, long start, Cursor from) throws IOException {
-        int row = (int) Math.max(0, from.position() - start);
-        try (JsonGenerator json = JsonOutput.generator(out)) {
-            var writer = new RecordWriter(json, storage.lineage());
-            while (row < decoded.size()) {
-                Write write = decoded.write(row++);
-                if (collection == null || collection.equals(write.key().collection())) {
-                    json.writeRaw("id: " + from.at(start + row) + "\nevent: change\ndata: ");
-                    writer.writeChange(write);
-                    json.writeRaw("\n\n");
-                    if (out.isClientBehind()) {
-                        break;
-                    }
-                }
-            }
-        }
-        return start + row;
+        return new Advanced(changes.write(shown, start, from, out::isClientBehind));
     }
 
     /** The end of the log, once it is readable: a client that reads after hearing of it then misses nothing. */

@@ -1,0 +1,61 @@
+package tideline.server.api.feeds;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.DecodedBlock;
+import tideline.server.api.feeds.ChangeFeeds.Cursor;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.api.json.RecordWriter;
+
+/**
+ * Turns a stretch of the log into {@code change} events.
+ *
+ * @param collection null for all of them
+ */
+record ChangeWriter(Lineage lineage, @Nullable String collection, OutputStream out) {
+    /** No further block is begun after so long. */
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /**
+     * Returns the position reached, before which no write has been left out.
+     *
+     * @param start the position of the first block, which may be before the cursor
+     * @param shouldPause asked after each write. The first yes ends the stretch, since the answer can change at any moment
+     */
+    long write(List<Block> blocks, long start, Cursor from, BooleanSupplier shouldPause) throws IOException {
+        long startNanos = System.nanoTime();
+        long position = start;
+        try (JsonGenerator json = JsonOutput.generator(out)) {
+            var writer = new RecordWriter(json, lineage);
+            for (Block block : blocks) {
+                DecodedBlock decoded = block.decoded();
+                int first = Math.clamp(from.position() - position, 0, decoded.size());
+                position += first;
+                for (int row = first; row < decoded.size(); row++) {
+                    position++;
+                    Write write = decoded.write(row);
+                    if (collection == null || collection.equals(write.key().collection())) {
+                        json.writeRaw("id: " + from.at(position) + "\nevent: change\ndata: ");
+                        writer.writeChange(write);
+                        json.writeRaw("\n\n");
+                    }
+                    if (shouldPause.getAsBoolean()) {
+                        return position;
+                    }
+                }
+                if (System.nanoTime() - startNanos > SLICE_NANOS) {
+                    break;
+                }
+            }
+        }
+        return position;
+    }
+}

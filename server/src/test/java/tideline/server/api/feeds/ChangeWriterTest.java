@@ -1,0 +1,63 @@
+package tideline.server.api.feeds;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tideline.clock.Clock;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.server.api.feeds.ChangeFeeds.Cursor;
+
+class ChangeWriterTest {
+    private final Lineage lineage = new Lineage();
+
+    @Test
+    void aClientThatIsBehindOnlyForAnInstantGetsEachWriteOnce() throws IOException {
+        lineage.add(new Clock(1, "depot-1", List.of()));
+        List<Block> blocks = List.of(block(1, 5), block(6, 7));
+        var out = new ByteArrayOutputStream();
+        var writer = new ChangeWriter(lineage, null, out);
+        var looks = new AtomicInteger();
+        // Or loading the classes would use up the first stretch's time.
+        new ChangeWriter(lineage, null, OutputStream.nullOutputStream())
+                .write(blocks, 0, new Cursor(0, 0, 0), () -> false);
+
+        for (long reached = 0; reached < 7; ) {
+            int first = reached < 5 ? 0 : 1;
+            reached = writer.write(
+                    blocks.subList(first, 2),
+                    5L * first,
+                    new Cursor(0, reached, 0),
+                    () -> looks.incrementAndGet() == 2);
+        }
+
+        List<String> ticks = Pattern.compile("depot-1:\\w+:(\\d+)")
+                .matcher(out.toString(UTF_8))
+                .results()
+                .map(tag -> tag.group(1))
+                .toList();
+        assertEquals(List.of("1", "2", "3", "4", "5", "6", "7"), ticks);
+    }
+
+    private Block block(long firstTick, long lastTick) {
+        List<Write> writes = LongStream.rangeClosed(firstTick, lastTick)
+                .mapToObj(tick ->
+                        new Write(new Tag(1, tick), tick, Op.PUT, Merge.KEEP, new Key("c", "r"), List.of(), List.of()))
+                .toList();
+        return Blocks.encode(writes, lineage).getFirst();
+    }
+}
