@@ -15,6 +15,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 A query whose patterns have a size of over 64, and that is not over within a second, runs on a reader of its own. Two are admitted at a time, and take turns by the record. The rest wait without holding anything that other reads need.
+Nor does it get the one wide window for records of very many fields, which the attacker had it keep.
 
 ## Test
 

@@ -325,6 +325,10 @@ public final class ReadScheduler {
 
         @Override
         public boolean awaitWideWindow() throws IOException {
+            // There is only one, and a slow read would keep it from the others.
+            if (turns.equals(slowSlices)) {
+                return false;
+            }
             if (wideStepsLeft == 0) {
                 request.release(turns);
                 request.acquire(wideWindow);

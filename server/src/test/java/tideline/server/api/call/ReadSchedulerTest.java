@@ -9,6 +9,8 @@ import static tideline.server.TestServer.eventually;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +47,8 @@ import tideline.store.api.View;
 /** Reads an endless store that notes what is open. {@code /run/N/B} passes N keys and writes B bytes for each. */
 @Timeout(120)
 class ReadSchedulerTest implements Handler {
+    private static final Key WIDE = new Key("c", "wide");
+
     private final SocketThreads sockets = SocketThreads.forClients();
     private final List<Socket> clients = new ArrayList<>();
     private final Set<View> ordinaryViews = ConcurrentHashMap.newKeySet();
@@ -51,6 +56,7 @@ class ReadSchedulerTest implements Handler {
     private final Set<View> holdingCursors = ConcurrentHashMap.newKeySet();
     private final AtomicInteger mostViews = new AtomicInteger();
     private final AtomicInteger mostLastingViews = new AtomicInteger();
+    private final AtomicInteger recordsMet = new AtomicInteger();
     private ReadScheduler scheduler;
     private Channel port;
 
@@ -147,6 +153,15 @@ class ReadSchedulerTest implements Handler {
     }
 
     @Test
+    void slowReadsThatNeverEndKeepNothingThatAWideRecordNeeds() throws Exception {
+        start(1 << 30);
+        ask("/slow/0/0");
+        eventually("it has met its record", () -> recordsMet.get() >= 2);
+
+        assertEquals(10, answerBytes(ask("/wide/1/10")));
+    }
+
+    @Test
     void aReadEndsWithItsClientEvenIfMoreRequestsWereSentBehindIt() throws Exception {
         start(1 << 30);
         Socket client = ask("/stream/" + Long.MAX_VALUE + "/0");
@@ -164,7 +179,11 @@ class ReadSchedulerTest implements Handler {
         byte[] each = "~".repeat(Integer.parseInt(path.get(2))).getBytes(ISO_8859_1);
         Reading reading = Reading.ofView((view, out) -> {
             assertFalse(Thread.currentThread().isVirtual());
-            if (path.getFirst().equals("huge")) {
+            if (List.of("wide", "slow").contains(path.getFirst())) {
+                view.find(WIDE);
+                recordsMet.incrementAndGet();
+            }
+            if (List.of("huge", "slow").contains(path.getFirst())) {
                 EntrySource entries = ((LargeRecord) view.find(new Key("c", "huge")))
                         .sources()
                         .getFirst();
@@ -179,7 +198,8 @@ class ReadSchedulerTest implements Handler {
         });
         return Response.of(200, "text/plain", (OutputStream out) -> {
             switch (path.getFirst()) {
-                case "stream" -> scheduler.stream(reading, request, out);
+                case "slow" -> scheduler.runSlow(reading, 0, request, out);
+                case "stream", "wide" -> scheduler.stream(reading, request, out);
                 case "keep" -> scheduler.run(reading, HeapShare.PAUSED_QUERIES.bytes() / 4, request, out);
                 default -> scheduler.run(reading, request, out);
             }
@@ -277,6 +297,14 @@ class ReadSchedulerTest implements Handler {
 
         @Override
         public StoredRecord find(Key key) {
+            if (key.equals(WIDE)) {
+                InvocationHandler asksForTheWideWindow = (_, _, arguments) -> {
+                    ((LongSupplier) arguments[2]).getAsLong();
+                    return RecordState.EMPTY;
+                };
+                return (StoredRecord) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {StoredRecord.class}, asksForTheWideWindow);
+            }
             return new LargeRecord(List.of(EntrySource.of(new byte[1], 0, 1)));
         }
     }
