@@ -17,7 +17,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 `PartialAnswers` refuses with 503 whatever rule 1 lists, by the state that was taken before the view. Live queries look at the state before each run, and end.
-The store keeps a put as it keeps a patch, so `PutsWhileRestoring` remembers which records were put here; such a record is shown if all its values are from this process's writes since.
+The store keeps a put as it keeps a patch, so `PutsWhileRestoring` remembers which records were put here in this spell of restoring, across restarts; such a record is shown if all its values were written here since.
 `allow_partial` is in the API, both clients, the command line and the runbook's "Undoing a mistake". The crews' page always gives it, and says that its list is incomplete.
 
 ## Test
@@ -30,5 +30,5 @@ None yet.
 
 ## Cost
 
-Availability: a restoring replica refuses most reads and all conditions, unless they allow a partial answer. It remembers the last 10,000 records that were put, and only until it is restarted; any other gets 503.
+Availability: a restoring replica refuses most reads and all conditions, unless they allow a partial answer. It remembers the last 10,000 records that were put, in a new file, `own-puts`, which is checksummed but not synced; any other gets 503.
 The crews' page needs a replica of this release, since older ones refuse the parameter.

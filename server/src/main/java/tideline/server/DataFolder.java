@@ -28,6 +28,7 @@ import tideline.server.disk.Quarantine;
  * <pre>
  * replica.properties   the folder's format version, and the name of the replica that owns it
  * lock                 empty; locked as well as the folder, for older releases, and for file systems that lock only files
+ * own-puts             the records that were put here since restoring began, while that lasts
  * runs                 where in the log each recent start began, for the change feed
  * revoked.pem          every revocation that it has learnt, if there are any
  * reserve              room for the next start, should the disk fill
@@ -129,6 +130,10 @@ public final class DataFolder implements Closeable {
 
     Path indexes() {
         return path.resolve("indexes");
+    }
+
+    Path putsWhileRestoring() {
+        return path.resolve("own-puts");
     }
 
     Path runs() {

@@ -30,6 +30,7 @@ import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.CrossOrigin;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.feeds.FeedEpochs;
+import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.disk.Quarantine;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.HttpService;
@@ -149,7 +150,14 @@ public final class Server implements AutoCloseable {
         disk.register(answers);
         disk.register(stored.store()::dropPreparedSnapshots);
         disk.register(blockingReplica::holdsTransfers);
-        var api = new HttpApi(blockingReplica, queries, feedEpochs, guard::tokens, new Metrics(this::vitals), answers);
+        var api = new HttpApi(
+                blockingReplica,
+                queries,
+                feedEpochs,
+                new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
+                guard::tokens,
+                new Metrics(this::vitals),
+                answers);
         http = new HttpService(
                 new CrossOrigin(api, guard.origins()),
                 Math.min(MAX_CLIENT_CONNECTIONS, Descriptors.limit() / 2),

@@ -68,6 +68,7 @@ public final class HttpApi implements Handler {
             BlockingReplica replica,
             QueryEngine engine,
             FeedEpochs feedEpochs,
+            PutsWhileRestoring ownPuts,
             Supplier<Tokens> tokens,
             Metrics metrics,
             SpoolSpace spools) {
@@ -76,7 +77,6 @@ public final class HttpApi implements Handler {
         this.metrics = metrics;
         Store store = replica.storage().store();
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
-        var ownPuts = new PutsWhileRestoring();
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
         var writes = new RecordWrites(replica, new PreconditionCost(store, scheduler), ownPuts, metrics);

@@ -1,8 +1,10 @@
 package tideline.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,46 @@ class RestoringTest {
             }
             train.call("DELETE", DEFECT, "").tag();
             assertWithheld(train.get(DEFECT));
+        }
+    }
+
+    @Test
+    void whatWasPutIsStillShownAfterARestartButNotOnAFalseWord() throws Exception {
+        String patched = "/v1/records/defects/D2";
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            train.put(DEFECT, "{\"kind\":\"crack\"}").tag();
+            train.call("PATCH", patched, "{}").tag();
+        }
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            assertEquals(
+                    train.call("PATCH", DEFECT, "{\"severity\":3}").tag(),
+                    train.get(DEFECT).tag());
+            assertWithheld(train.get(patched));
+        }
+
+        Path file = dir.resolve("train-1/own-puts");
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("D1", "D2"), ISO_8859_1);
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            assertWithheld(train.get(patched));
+        }
+    }
+
+    @Test
+    void aRecordFromBeforeRestoringBeganIsNotShownUntilItIsPutAgain() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            depot.put(DEFECT, "{\"severity\":5}").tag();
+            try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+                train.get(DEFECT + "?wait_for=current&timeout=60s").expect(200);
+            }
+        }
+        Files.delete(dir.resolve("train-1/log/memo"));
+        try (var train = TestServer.train(dir, "train-1", NOBODY)) {
+            assertWithheld(train.get(DEFECT));
+            train.call("PATCH", DEFECT, "{\"severity\":1}").tag();
+            assertWithheld(train.get(DEFECT));
+            assertEquals(
+                    train.put(DEFECT, "{\"kind\":\"crack\"}").tag(),
+                    train.get(DEFECT).tag());
         }
     }
 

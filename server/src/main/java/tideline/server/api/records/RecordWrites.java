@@ -116,17 +116,14 @@ public final class RecordWrites {
         if (PartialAnswers.areWithheld(state, call) && edits.stream().anyMatch(RecordWrites::isConditional)) {
             throw PartialAnswers.refusal(replica);
         }
+        long spell = ownPuts.spell();
         long start = System.nanoTime();
         WriteOutcome outcome = replica.write(edits);
         preconditions.release(call.request());
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {
                 metrics.countSaved(tags.size(), System.nanoTime() - start);
-                if (state == ReplicaState.RESTORING) {
-                    ownPuts.add(edits, tags);
-                } else {
-                    ownPuts.clear();
-                }
+                ownPuts.add(spell, edits, tags);
                 yield tags;
             }
             case WriteOutcome.DiskFull() ->
