@@ -30,3 +30,4 @@ None yet.
 ## Cost
 
 Up to 2 MB of heap, and a hash of each write that has a key. A write *without* a condition that a browser resends across a restart of the replica is still saved twice, and reported as saved.
+A copy that is refused before its body is read, because the token was withdrawn between the two or the body stalled, is still reported as refused.
