@@ -14,7 +14,8 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+Not tried yet. The check itself is right: the first piece may hold a value whose tombstone the next source has dropped.
+What would do is for depots not to reclaim past the map at which a transfer began, for as long as that transfer advances, and up to some bound. The train would have to tell each depot that map, since a depot that it comes to later cannot know it.
 
 ## Test
 
