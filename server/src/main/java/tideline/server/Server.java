@@ -176,6 +176,10 @@ public final class Server implements AutoCloseable {
         return config.listen() == null || peerPort == null ? null : boundAddress(config.listen(), peerPort);
     }
 
+    Storage storage() {
+        return blockingReplica.storage();
+    }
+
     /** Blocks until a broken invariant or a failed disk has stopped the replica, or it wants a new store. */
     public Throwable awaitFailure() {
         return failure.join();

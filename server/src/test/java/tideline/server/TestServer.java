@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import tideline.server.Config.Security;
 import tideline.server.net.Address;
+import tideline.sync.host.Storage;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
@@ -85,6 +86,10 @@ public final class TestServer implements AutoCloseable {
 
     public Address httpAddress() {
         return supervisor.server().httpAddress();
+    }
+
+    public Storage storage() {
+        return supervisor.server().storage();
     }
 
     public String listenAddress() {

@@ -89,15 +89,18 @@ final class FeedSubscription {
 
     @SuppressWarnings("ThreadPriorityCheck") // virtual threads are not pre-empted, so the yield is for fairness
     private Cursor advance(Cursor cursor) throws IOException {
+        // In this order: whatever the writers up to this end had read is in the store's map, and then in the log's.
+        long end = storage.log().extent().end();
+        ClockMap shown = storage.store().applied();
         LogExtent extent = storage.log().extent();
         if (changeFeeds.endOf(extent).installed() != cursor.installed()) {
             return reset("snapshot", "this replica skipped writes, by installing a snapshot or a compacted transfer");
         }
-        if (cursor.position() == extent.end()) {
+        if (cursor.position() == end || isInstalling(shown, extent)) {
             idle();
             return cursor;
         }
-        Step step = step(cursor, extent.end());
+        Step step = step(cursor, end);
         out.flush();
         Thread.yield();
         return switch (step) {
@@ -108,6 +111,11 @@ final class FeedSubscription {
             }
             case Lost(String reason, String why) -> reset(reason, why);
         };
+    }
+
+    /** Readers see a snapshot before the log tells of it. What they write meanwhile must not come before its reset. */
+    private boolean isInstalling(ClockMap shown, LogExtent extent) {
+        return !shown.equals(extent.newest()) && !new CausalContext(storage.lineage(), extent.newest()).covers(shown);
     }
 
     private Step step(Cursor cursor, long end) throws IOException {
