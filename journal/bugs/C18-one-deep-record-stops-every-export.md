@@ -20,6 +20,7 @@ As above, from reading the source at 0b2edc2.
 ## Test
 
 `TidelineTest.anyValueThatAReplicaTakesCanBeReadAndPrinted` and `theFeedDoesNotPassOverAChangeThatItCannotRead`. Both scripts pass.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

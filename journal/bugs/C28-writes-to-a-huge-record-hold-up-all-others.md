@@ -22,6 +22,7 @@ The root is that writes are prepared on that lane. To prepare elsewhere, the com
 ## Test
 
 `RecordEditsTest.aRecordIsReadNoMoreOftenForManyPartsThanForTwo`, and `MergeModelTest`, which holds the parts against a model.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

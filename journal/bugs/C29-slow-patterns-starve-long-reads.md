@@ -20,6 +20,7 @@ Nor does it get the one wide window for records of very many fields, which the a
 ## Test
 
 `QueryCallsTest.slowPatternsHoldUpNoOtherLongRead`. The script passes: 1.6 s alone, and 1.2 s beside the queries.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

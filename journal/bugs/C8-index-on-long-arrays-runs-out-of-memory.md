@@ -20,6 +20,7 @@ An ordered query stands in every segment at once, so its readers share 2 MB, and
 ## Test
 
 `SegmentLevelsTest.aReaderHoldsLittleOfABlockOfWideRows…`. The script passes, also with `default-heap`, as do `StoreRunIT` and the audit's scenarios of indexes and queries.
+With whole blocks kept the test fails.
 
 ## Attack
 

@@ -19,6 +19,7 @@ A merge of small levels was chosen anew at each step, so it could take what it h
 ## Test
 
 `SegmentLevelsTest.mergingComesToRestThoughSegmentsFillUpWithFewRows`. The script passes: at rest after 20 s.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -19,6 +19,7 @@ A write that gets 503 exits with 1, and one that gets 500 with 5. A write that i
 ## Test
 
 `OperatorIT.aWriteThatMustWaitIsNotReportedAsSaved` and `CommandLineIT.aWriteIsReportedAsSavedThough…`. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

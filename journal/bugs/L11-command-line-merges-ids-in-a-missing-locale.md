@@ -19,6 +19,7 @@ The launcher uses `C.UTF-8` whenever that works, whatever the environment names.
 ## Test
 
 `CommandLineIT.argumentsAreSavedAsGivenOrNotAtAllWhateverTheLocale`. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

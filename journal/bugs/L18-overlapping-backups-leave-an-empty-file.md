@@ -19,6 +19,7 @@ Each command writes under a name of its own, and holds a lock on that file. With
 ## Test
 
 `OutputFileTest`. The script passes in both modes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -19,6 +19,7 @@ As above, from reading the source at 0b2edc2.
 ## Test
 
 `CommandLineIT.anImportRefusesALineThatItDoesNotUnderstand`. The script passes in both modes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

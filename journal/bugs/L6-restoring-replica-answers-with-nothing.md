@@ -23,6 +23,7 @@ The store keeps a put as it keeps a patch, so `PutsWhileRestoring` remembers whi
 ## Test
 
 `RestoringTest`, `OperatorIT.aFileIsOverwrittenOnlyOnRequest`, `CrewPageIT.aCrewWithANewDisk…`, a test in `client-js`, and the audit's scenario of a new fleet. Both scripts pass.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

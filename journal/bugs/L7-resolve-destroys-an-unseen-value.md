@@ -22,6 +22,7 @@ Otherwise they refuse with 412. So it works for a record from a list, and a valu
 ## Test
 
 `TidelineTest.resolvingReplacesNoValueThatWonSinceTheRecordWasListed`, `PageIT.aChoiceDoesNotReplace…`, and "edits made in a tunnel" in `client-js`. The script passes, also with `control`.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

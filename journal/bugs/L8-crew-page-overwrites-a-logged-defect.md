@@ -24,6 +24,7 @@ The suspicion about `severityOf` was right: a value such as `{"toString":0}` thr
 ## Test
 
 `CrewPageIT.aDefectWhoseAnswerWasLost…` and `aRecordOfOddValuesDoesNotBlankTheList`. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

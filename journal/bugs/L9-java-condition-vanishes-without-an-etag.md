@@ -21,6 +21,7 @@ Java no longer turns half of a surrogate pair in an id into `?`.
 ## Test
 
 `TidelineTest.noConditionIsDropped`, and "a write that would lose its condition" in `client-js`. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

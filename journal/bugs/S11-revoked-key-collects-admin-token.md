@@ -19,6 +19,7 @@ The Java client refuses a certificate that is in the `revoked.pem` beside its `c
 ## Test
 
 `OperatorIT.theTokenIsGivenNeitherToAnotherReplicaNorToARevokedKey`. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

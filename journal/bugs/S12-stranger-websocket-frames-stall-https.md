@@ -20,6 +20,7 @@ As above, from reading the source at 0b2edc2.
 ## Test
 
 `WebSocketBridgeTest`, of the handler itself. The script passes, which alone proves little.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -19,6 +19,7 @@ As above, from reading the source at 0b2edc2.
 ## Test
 
 `StrangersTest`. The script passes.
+With the oldest evicted, as before, the test fails.
 
 ## Attack
 

@@ -20,6 +20,7 @@ JmDNS is replaced by `MdnsPresence` and `DnsPacket`, which know only this one se
 ## Test
 
 `MdnsPresenceTest`, which also has JmDNS, as older releases use it, find a train and be found. `NeighbourDiscoveryIT` and the script pass.
+The classes are new, so JmDNS could not be put under the test. With their bounds taken out, the test fails.
 
 ## Attack
 

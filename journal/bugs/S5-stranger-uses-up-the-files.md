@@ -20,6 +20,7 @@ A connection counts until it is closed. One that is lingering, or is sending a r
 ## Test
 
 `HttpServiceTest.answeredConnectionsThatAreNotReadStillCountAndGiveWay`. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -19,6 +19,7 @@ As above, from reading the source at 0b2edc2.
 ## Test
 
 `RevocationTest.aLinkEndsWhenItsAuthorityIsReplacedByOneOfTheSameName`. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -23,6 +23,7 @@ The first mend looked whether a list would add anything before it checked the si
 
 `RevocationStoreTest.aPeerThatSendsABadList…` and `aListIsJudgedByItsSignature…`. The attacker's `thiefs-colliding-serials-stall-a-depot` passes.
 The script passed until S9's mend, which ends the thief's first link at once. It waits for just that, and so now judges before the files have been read, and fails even with `--control`. A copy that waits for the links which were still open fails on 0b2edc2, and passes now in both modes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -22,6 +22,7 @@ The two pages use no key: their writes are conditional, and they no longer say "
 ## Test
 
 `ConditionalWritesTest.aRequestThatComesAgainWithItsKey…`, and "a request that is resent unseen" in `client-js`, which also restarts the replica between the two copies. The script passes.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -19,6 +19,7 @@ The rest after a run is at most a second, so a wait or a pause adds no more than
 ## Test
 
 `LiveQueryTest`. The script passes: the write showed after 1.5 s.
+Without the cap the test fails.
 
 ## Attack
 

@@ -19,6 +19,7 @@ In both clients and both pages, an answer without `Tideline-State` is no answer.
 ## Test
 
 `TidelineTest.aProxysAnswerSaysNothingOfAWriteOrARecord`, and its like in `client-js`. The script passes in all three modes, as does the attacker's `proxys-empty-200-empties-an-export`.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 

@@ -20,6 +20,7 @@ While an answer without chunks is being sent, its socket has a linger of zero. S
 
 `HttpServiceTest.withoutChunksAStreamThatFailsEndsInAReset…`. The script passes in both modes, with its stand-in for nginx. The real nginx was not tried.
 The stand-in drops `Tideline-State`, so since W18 the client refuses it at once. A copy that passes the header on, as nginx does, reaches the case, and passes too.
+The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
