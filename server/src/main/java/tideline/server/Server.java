@@ -193,9 +193,11 @@ public final class Server implements AutoCloseable {
         clients.close();
     }
 
-    /** Stops, and starts again on a new store. That start needs the folder, so this waits longer for it. */
-    Server restartWithoutStore() throws StartupException {
-        Quarantine.condemn(folder.store());
+    /** Stops, and starts again. That start needs the folder, so this waits longer for it. */
+    Server restart(boolean keepsStore) throws StartupException {
+        if (!keepsStore) {
+            Quarantine.condemn(folder.store());
+        }
         clients.pause();
         close(Duration.ofMinutes(1));
         return start(config, clients);

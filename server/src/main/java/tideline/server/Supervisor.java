@@ -2,7 +2,9 @@ package tideline.server;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tideline.base.disk.DiskFullException;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.api.StoreFailedException;
 
 /** Keeps a server running through damage to its store, by starting it again on a new one. Nobody need be there. */
 public final class Supervisor implements AutoCloseable {
@@ -24,7 +26,7 @@ public final class Supervisor implements AutoCloseable {
         while (true) {
             Throwable failure = server().awaitFailure();
             try {
-                if (!isStoreDamage(failure) || !restart(failure)) {
+                if (!(isStoreDamage(failure) || isStoppedByQuota(failure)) || !restart(failure)) {
                     return failure;
                 }
             } catch (StartupException | RuntimeException worse) {
@@ -41,11 +43,12 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
-    private synchronized boolean restart(Throwable damage) throws StartupException {
+    private synchronized boolean restart(Throwable cause) throws StartupException {
         if (running) {
-            LOG.error("{}; starting again without it", damage.getMessage());
+            boolean keepsStore = !isStoreDamage(cause);
+            LOG.error("{}; starting again{}", cause.getMessage(), keepsStore ? "" : " without it");
             running = false;
-            server = server.restartWithoutStore();
+            server = server.restart(keepsStore);
             running = true;
         }
         return running;
@@ -53,6 +56,13 @@ public final class Supervisor implements AutoCloseable {
 
     private static boolean isStoreDamage(Throwable failure) {
         return failure instanceof StoreDamagedException
-                || (failure.getCause() instanceof Throwable cause && isStoreDamage(cause));
+                || (!(failure instanceof StoreFailedException)
+                        && failure.getCause() instanceof Throwable cause
+                        && isStoreDamage(cause));
+    }
+
+    /** RocksDB must then be opened again, and a full disk never ends the process. */
+    private static boolean isStoppedByQuota(Throwable failure) {
+        return failure instanceof StoreFailedException && failure.getCause() instanceof DiskFullException;
     }
 }

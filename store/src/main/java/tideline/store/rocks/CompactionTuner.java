@@ -42,15 +42,18 @@ final class CompactionTuner {
 
     private final RocksDB db;
     private final LongSupplier freeBytes;
+    private final CompactionPause pause;
     private final UnmergedFiles unmerged = new UnmergedFiles();
     private volatile Threshold threshold = Threshold.STEADY;
 
-    CompactionTuner(RocksDB db, LongSupplier freeBytes) {
+    CompactionTuner(RocksDB db, LongSupplier freeBytes, CompactionPause pause) {
+        this.pause = pause;
         this.db = db;
         this.freeBytes = freeBytes;
     }
 
     void use(Threshold usual) {
+        pause.review();
         Threshold wanted = usual.withRoomIn(freeBytes.getAsLong());
         if (!wanted.equals(threshold)) {
             try {
@@ -99,6 +102,7 @@ final class CompactionTuner {
             while ((unmerged.areTooMany(Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")))
                             || freeBytes.getAsLong() < CRAMPED_BYTES)
                     && db.getLongProperty("rocksdb.num-running-compactions") > 0) {
+                pause.review();
                 LockSupport.parkNanos(POLL_NANOS);
             }
         } catch (RocksDBException e) {

@@ -175,8 +175,9 @@ public final class RocksDatabase implements AutoCloseable {
                     .ingestExternalFile(files, options.setMoveFiles(true).setWriteGlobalSeqno(false));
         } catch (RocksDBException e) {
             RuntimeException failure = RocksFailures.of(e);
-            throw failure instanceof UncheckedIOException unknownOutcome
-                    ? new StoreFailedException(unknownOutcome)
+            throw failure instanceof UncheckedIOException
+                            || rocksOptions.errors().hasStopped()
+                    ? new StoreFailedException(failure)
                     : failure;
         }
     }
@@ -242,7 +243,8 @@ public final class RocksDatabase implements AutoCloseable {
                 // Its readers may yet open any table that it knows of.
                 db.disableFileDeletions();
             }
-            writable = new Writable(db, new CompactionTuner(db, () -> host.freeBytes(stagingFolder)));
+            var pause = new CompactionPause(db, rocksOptions.errors(), host::nanoTime);
+            writable = new Writable(db, new CompactionTuner(db, () -> host.freeBytes(stagingFolder), pause));
             retireReadOnly();
         } catch (RocksDBException e) {
             throw RocksFailures.of(e);

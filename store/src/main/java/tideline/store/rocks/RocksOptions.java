@@ -18,6 +18,7 @@ final class RocksOptions implements AutoCloseable {
     private final Options options;
     private final LRUCache cache;
     private final BloomFilter filter;
+    private final BackgroundErrors errors;
 
     RocksOptions() {
         int cores = Runtime.getRuntime().availableProcessors();
@@ -57,6 +58,7 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxLogFileSize(MIB)
                 .setKeepLogFileNum(2);
         MergeOperator.installIn(options);
+        errors = new BackgroundErrors(options);
     }
 
     /** Unless told to wait, RocksDB rewrites every file that is ingested at the bottom: the whole of a full snapshot. */
@@ -71,6 +73,10 @@ final class RocksOptions implements AutoCloseable {
 
     Options options() {
         return options;
+    }
+
+    BackgroundErrors errors() {
+        return errors;
     }
 
     @Override
