@@ -2,6 +2,7 @@ package tideline.log;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
@@ -152,6 +153,13 @@ public final class Log implements AutoCloseable {
     /** Roughly, since it counts whole segments. The newest writes may be far larger than the log's mean. Does no IO. */
     public double bytesPerWriteFrom(long position) {
         return catalog.index().bytesPerWriteFrom(position);
+    }
+
+    /** Whether a full disk would have it drop a segment, or it has yet to delete one that it dropped. Does no IO. */
+    public boolean hasSpareSegments(Predicate<ClockMap> mayEverDrop) {
+        List<Segment> sealed = catalog.index().sealed();
+        return sealedFiles.hasDropped()
+                || (!sealed.isEmpty() && mayEverDrop.test(sealed.getFirst().after()));
     }
 
     /** Drops sealed segments from the front, which moves the oldest map and the start together. Does no IO. */

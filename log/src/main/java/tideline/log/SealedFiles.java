@@ -19,7 +19,7 @@ final class SealedFiles {
 
     private final Disk disk;
     private final SegmentCatalog catalog;
-    private long nextToDelete;
+    private volatile long nextToDelete;
     private long nextToRepack;
 
     SealedFiles(Disk disk, SegmentCatalog catalog) {
@@ -32,12 +32,17 @@ final class SealedFiles {
 
     synchronized void deleteDropped() {
         long firstKept = Math.min(catalog.index().first().number(), nextToDelete + MOST_DELETED_AT_ONCE);
-        for (; nextToDelete < firstKept; nextToDelete++) {
-            disk.delete(SegmentName.raw(nextToDelete).file());
-            disk.delete(SegmentName.repacked(nextToDelete).file());
+        for (long number = nextToDelete; number < firstKept; number++) {
+            disk.delete(SegmentName.raw(number).file());
+            disk.delete(SegmentName.repacked(number).file());
             // One by one, or a crash could bring back an older segment without a newer one, which reads as damage.
             disk.syncFolder();
+            nextToDelete = number + 1;
         }
+    }
+
+    boolean hasDropped() {
+        return nextToDelete < catalog.index().first().number();
     }
 
     /** False if every sealed segment has had its turn. */

@@ -149,7 +149,7 @@ public final class Server implements AutoCloseable {
         // Bodies do not give way, since they are writes themselves.
         disk.register(answers);
         disk.register(stored.store()::dropPreparedSnapshots);
-        disk.register(blockingReplica::holdsTransfers);
+        disk.register(blockingReplica::canMakeRoom);
         var api = new HttpApi(
                 blockingReplica,
                 queries,

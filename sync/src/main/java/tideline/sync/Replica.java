@@ -236,6 +236,11 @@ public final class Replica {
         return !installation.hasNothingStaged() || !snapshots.isEmpty();
     }
 
+    /** Whether a write that has found the disk full should wait for those, or for old segments of the log, to go. */
+    public boolean canMakeRoom() {
+        return holdsTransfers() || logMaintenance.canGiveWay();
+    }
+
     /** For damage that a client's call has met. From any thread. */
     public void noteDamage(StoreDamagedException damage) {
         env.storeHealth().note(damage);
@@ -387,7 +392,7 @@ public final class Replica {
             logMaintenance.expectFellowDepots(env.isDepot() && links.knowsOfDepots());
             committer.lookForRoom();
             boolean needsRoom = committer.isDiskFull() || applier.foundDiskFull();
-            logMaintenance.tick(needsRoom);
+            logMaintenance.tick(needsRoom, !snapshots.isEmpty());
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
             salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::heldByPeers : List::of);

@@ -16,6 +16,9 @@ import tideline.sync.model.ReplicaEvent;
 public final class LogMaintenance {
     private static final long READ_AGAIN_MILLIS = 60_000;
 
+    /** Derived data is asked to give way within a second of the disk's filling. */
+    private static final long DERIVED_DATA_FIRST_MILLIS = 1_500;
+
     /** A depot's blocks go over many slow links, so it packs them as tightly as it can. */
     private static final int DEPOT_BLOCK_WRITES = Block.MAX_WRITES / 2;
 
@@ -30,6 +33,8 @@ public final class LogMaintenance {
     private boolean maintaining;
     private boolean working;
     private long readAgainMillis;
+    private long fullSinceMillis;
+    private long fullUntilMillis = Long.MIN_VALUE;
 
     public LogMaintenance(Environment env, LogLeases leases, Confirmations confirmations) {
         this.env = env;
@@ -46,7 +51,14 @@ public final class LogMaintenance {
         hasFellowDepots = expected;
     }
 
-    public void tick(boolean diskIsFull) {
+    /** Whether it has segments that it will give up, or is giving up, if the disk stays full. */
+    public boolean canGiveWay() {
+        return env.log().hasSpareSegments(this::mayEverDrop);
+    }
+
+    /** @param holdsSnapshots whether those that are kept for peers have yet to be deleted */
+    public void tick(boolean needsRoom, boolean holdsSnapshots) {
+        boolean diskIsFull = isLastResort(needsRoom, holdsSnapshots);
         long wallMillis = env.steadyWallMillis();
         long leasedFrom = leases.leasedFrom();
         Log log = env.log();
@@ -89,6 +101,18 @@ public final class LogMaintenance {
     /** @param then is told whether the lineage's file could be written again */
     public void mendLineage(Consumer<Boolean> then) {
         env.loop().offload(Lane.COMMIT, env.log()::rewriteLineage, then);
+    }
+
+    /** Derived data goes first, since cutting the log costs every peer that is away a snapshot. */
+    private boolean isLastResort(boolean needsRoom, boolean holdsSnapshots) {
+        if (!needsRoom) {
+            return false;
+        }
+        long nowMillis = env.nowMillis();
+        // A small write may fit now and then, while a large one goes on waiting.
+        fullSinceMillis = nowMillis > fullUntilMillis ? nowMillis : fullSinceMillis;
+        fullUntilMillis = nowMillis + DERIVED_DATA_FIRST_MILLIS;
+        return nowMillis - fullSinceMillis >= DERIVED_DATA_FIRST_MILLIS * (holdsSnapshots ? 3 : 1);
     }
 
     private boolean mayEverDrop(ClockMap segmentEnd) {

@@ -8,6 +8,8 @@ interface ChunkSource {
     enum Phase {
         MAKING,
         COMPLETE,
+        /** There is no room for more. Its takers go on with another, from the key that its last chunk reaches. */
+        CUT_SHORT,
         /** There will be no more chunks, and those that there are lead nowhere. */
         ABANDONED
     }
@@ -28,5 +30,5 @@ interface ChunkSource {
     /** Whether a lane is at work on it, so that it may not yet be deleted. */
     boolean isBusy();
 
-    void delete();
+    void delete(Runnable then);
 }

@@ -57,8 +57,8 @@ final class PreparedChunks implements ChunkSource {
     }
 
     @Override
-    public void delete() {
-        env.loop().offload(Lane.UPKEEP, prepared::close);
+    public void delete(Runnable then) {
+        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", prepared::close, _ -> then.run());
     }
 
     private Optional<SnapshotChunk> tryRead(int number) {

@@ -57,6 +57,10 @@ final class ServedSnapshot {
         return chunks.phase() == ChunkSource.Phase.COMPLETE;
     }
 
+    boolean isCutShort() {
+        return chunks.phase() == ChunkSource.Phase.CUT_SHORT;
+    }
+
     boolean isAbandoned() {
         return chunks.phase() == ChunkSource.Phase.ABANDONED;
     }
@@ -78,9 +82,9 @@ final class ServedSnapshot {
         return needsWhole(held) ? missingWrites > 0 : !isWhole && writes <= 2 * missingWrites;
     }
 
-    /** Whether the log still reaches back to it. If not, a receiver would only need another. */
+    /** Whether it will end, and the log still reaches back to it. If not, a receiver would only need another. */
     boolean isUseful() {
-        return !isAbandoned() && !env.isBelowCutoff(env.causalContext(scope.map()));
+        return !isAbandoned() && !isCutShort() && !env.isBelowCutoff(env.causalContext(scope.map()));
     }
 
     boolean suits(CausalContext held) {

@@ -44,6 +44,9 @@ public final class SnapshotPool {
     private static final long BETWEEN_PASSES_MILLIS = 2_000;
     private static final int MOST_KEPT_IDLE = 2;
 
+    /** A spool leaves writes half of the room that it finds, or this much. */
+    private static final long MOST_KEPT_FREE_BYTES = 256 << 20;
+
     /** A stream that needs a snapshot. */
     interface Taker {
         Peer peer();
@@ -61,7 +64,7 @@ public final class SnapshotPool {
         void begin(ServedSnapshot snapshot);
     }
 
-    private record Opened(SnapshotReader reader, Disk.File file) {}
+    private record Opened(SnapshotReader reader, Disk.File file, long freeBytes) {}
 
     private final Environment env;
     private final KnownDepots depots;
@@ -71,6 +74,7 @@ public final class SnapshotPool {
     private final List<Taker> choosing = new ArrayList<>();
     private final List<Taker> waiting = new ArrayList<>();
     private final Queue<Runnable> estimates = new ArrayDeque<>();
+    private int deleting;
     private boolean starting;
     private boolean diskIsFull;
 
@@ -106,7 +110,8 @@ public final class SnapshotPool {
                     : ++idle > MOST_KEPT_IDLE || snapshot.isUnusedFor(KEEP_MILLIS);
             if (hasExpired || !snapshot.isUseful()) {
                 snapshots.remove(snapshot);
-                snapshot.chunks().delete();
+                deleting++;
+                snapshot.chunks().delete(() -> deleting--);
             }
         }
         match();
@@ -114,7 +119,7 @@ public final class SnapshotPool {
 
     /** Whether there are none, so that they take no room on the disk. */
     public boolean isEmpty() {
-        return snapshots.isEmpty();
+        return snapshots.isEmpty() && deleting == 0;
     }
 
     /** Whether a peer is taking one, or is between two of one transfer. */
@@ -197,7 +202,12 @@ public final class SnapshotPool {
                 snapshot.chunks().abandon();
             }
         }
-        if (!waiting.isEmpty() && !starting && snapshots.stream().noneMatch(ServedSnapshot::isBeingMade)) {
+        boolean isFreeingRoom =
+                snapshots.stream().anyMatch(snapshot -> snapshot.isCutShort() && snapshot.isUnusedFor(0));
+        if (!waiting.isEmpty()
+                && !starting
+                && !isFreeingRoom
+                && snapshots.stream().noneMatch(ServedSnapshot::isBeingMade)) {
             starting = true;
             env.loop().schedule(env.storeHealth().damage() == null ? GATHER_MILLIS : AFTER_DAMAGE_MILLIS, this::start);
         }
@@ -234,10 +244,15 @@ public final class SnapshotPool {
         String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
         env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, base, fromKey), opened -> {
             starting = false;
-            if (opened.orElse(null) instanceof Opened(var reader, var file)) {
+            if (opened.orElse(null) instanceof Opened(var reader, var file, long freeBytes)) {
+                // An old peer cannot go on from a key, so for that one it is all or nothing.
+                long keepFreeBytes =
+                        takers.stream().allMatch(taker -> taker.peer().canTake(KeyReached.class))
+                                ? Math.min(freeBytes / 2, MOST_KEPT_FREE_BYTES)
+                                : 0;
                 env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
                 var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey);
-                add(id, scope, new SpooledChunks(env, reader, fileName, file), takers);
+                add(id, scope, new SpooledChunks(env, reader, fileName, file, keepFreeBytes), takers);
                 match();
             }
         });
@@ -253,7 +268,10 @@ public final class SnapshotPool {
     private Opened open(String fileName, ClockMap base, byte[] fromKey) {
         SnapshotReader reader = env.store().readSnapshot(base, fromKey);
         try {
-            return new Opened(reader, env.storage().disk().open(fileName));
+            return new Opened(
+                    reader,
+                    env.storage().disk().open(fileName),
+                    env.storage().disk().usableBytes());
         } catch (RuntimeException failure) {
             reader.close();
             throw failure;

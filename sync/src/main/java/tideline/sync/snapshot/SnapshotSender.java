@@ -148,7 +148,8 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
         return phase instanceof Serving(var snapshot, var step)
                 && step != Step.ALL_SENT
                 && !snapshot.isComplete()
-                && !snapshot.isBeingMade();
+                && !snapshot.isBeingMade()
+                && !(snapshot.isCutShort() && nextChunk < snapshot.chunks().count());
     }
 
     @Override

@@ -30,12 +30,18 @@ final class SpooledChunks implements ChunkSource {
     private final Environment env;
     private final String fileName;
     private final Disk.File file;
+    private final long keepFreeBytes;
     private final List<Place> places = new ArrayList<>();
     private Phase phase = Phase.MAKING;
     private int jobs;
 
-    /** Takes over the reader and the file. */
-    SpooledChunks(Environment env, SnapshotReader reader, String fileName, Disk.File file) {
+    /**
+     * Takes over the reader and the file.
+     *
+     * @param keepFreeBytes it is cut short once the disk has less room than this
+     */
+    SpooledChunks(Environment env, SnapshotReader reader, String fileName, Disk.File file, long keepFreeBytes) {
+        this.keepFreeBytes = keepFreeBytes;
         this.env = env;
         this.fileName = fileName;
         this.file = file;
@@ -81,12 +87,12 @@ final class SpooledChunks implements ChunkSource {
     }
 
     @Override
-    public void delete() {
+    public void delete(Runnable then) {
         Runnable delete = () -> {
             file.close();
             env.storage().disk().delete(fileName);
         };
-        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", delete, _ -> {});
+        env.runRetryable(Lane.UPKEEP, "deleting a snapshot", delete, _ -> then.run());
     }
 
     /** The receiver would refuse a bad chunk too, but would then be given the same one again. */
@@ -102,8 +108,9 @@ final class SpooledChunks implements ChunkSource {
 
     private void makeNext(SnapshotReader reader, long offset) {
         boolean wanted = phase == Phase.MAKING;
+        boolean mayBeCut = !places.isEmpty() && places.getLast().completeBefore() != null;
         jobs++;
-        env.offloadRetryable(Lane.BULK, SnapshotPool.MAKING, () -> spool(reader, offset, wanted), attempt -> {
+        env.offloadRetryable(Lane.BULK, SnapshotPool.MAKING, () -> spool(reader, offset, wanted, mayBeCut), attempt -> {
             Step step = attempt.orElse(new Step(Phase.ABANDONED, null));
             jobs--;
             if (step.spooled() instanceof Place place) {
@@ -116,7 +123,11 @@ final class SpooledChunks implements ChunkSource {
         });
     }
 
-    private Step spool(SnapshotReader reader, long offset, boolean wanted) {
+    private Step spool(SnapshotReader reader, long offset, boolean wanted, boolean mayBeCut) {
+        if (mayBeCut && env.storage().disk().usableBytes() < keepFreeBytes) {
+            reader.close();
+            return new Step(Phase.CUT_SHORT, null);
+        }
         try {
             if (wanted && reader.nextChunk() instanceof SnapshotChunk(var bytes, var completeBefore)) {
                 file.write(offset, bytes);

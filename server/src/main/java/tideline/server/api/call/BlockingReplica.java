@@ -59,10 +59,10 @@ public final class BlockingReplica {
         cancellers.forEach(Runnable::run);
     }
 
-    /** See {@link Replica#holdsTransfers}. */
-    public boolean holdsTransfers() {
+    /** See {@link Replica#canMakeRoom}. */
+    public boolean canMakeRoom() {
         try {
-            return ask(replica::holdsTransfers);
+            return ask(replica::canMakeRoom);
         } catch (IOException _) {
             return false;
         }
