@@ -50,6 +50,9 @@ final class OpenSpans implements AutoCloseable {
 
     private boolean isSynced = true;
 
+    /** Whether it has met an error since the last {@link #sync}, so that each commit should not meet another. */
+    private boolean hasFailed;
+
     OpenSpans(Disk disk) {
         this.disk = disk;
     }
@@ -98,12 +101,17 @@ final class OpenSpans implements AutoCloseable {
             blocks.forEach(block -> tags.addAll(block.ranges().lastTags()));
             attempt(() -> append(spans, grown, offset, ClockMap.of(tags)));
         }
-        if (end == 0) {
+        if (end == 0 && !hasFailed) {
             begin(grown);
         }
     }
 
-    void sync() {
+    /** About twice a second. */
+    void sync(Segment open) {
+        if (hasFailed) {
+            hasFailed = false;
+            begin(open);
+        }
         if (!isSynced && file instanceof Disk.File spans) {
             isSynced = true;
             attempt(spans::sync);
@@ -131,8 +139,22 @@ final class OpenSpans implements AutoCloseable {
     private void attempt(Runnable change) {
         try {
             change.run();
-        } catch (DiskFullException | UncheckedIOException _) {
+        } catch (DiskFullException _) {
             end = 0;
+        } catch (UncheckedIOException _) {
+            end = 0;
+            hasFailed = true;
+            abandonFile();
+        }
+    }
+
+    /** Its sector may be bad. And one that is out of date would pass for a whole account of a log that has lost its end. */
+    private void abandonFile() {
+        try (Disk.File _ = file) {
+            file = null;
+            disk.delete(NAME);
+        } catch (UncheckedIOException | DiskFullException _) {
+            // If the device has failed, the next commit will say so.
         }
     }
 }

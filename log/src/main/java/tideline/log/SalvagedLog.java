@@ -43,6 +43,9 @@ public final class SalvagedLog {
      */
     private record Known(ClockMap writes, boolean isWhole, boolean mayHideMore) {}
 
+    /** The blocks that can be read of one segment. */
+    public record Remains(long segment, List<Block> blocks) {}
+
     private final Disk disk;
     private final boolean hasStore;
     private final List<SegmentName> segments;
@@ -143,16 +146,38 @@ public final class SalvagedLog {
     }
 
     /**
-     * The readable blocks of the newest segments, and of any before them that have a write which is wanted.
+     * What can be read of the newest segments, and of any before them that have a write which is wanted.
      *
      * @param isWanted is given the writes before a segment
      */
-    public Stream<Block> lastBlocks(int leastSegments, Predicate<ClockMap> isWanted) {
-        int from = Math.max(0, segments.size() - leastSegments);
+    public Stream<Remains> lastSegments(int least, Predicate<ClockMap> isWanted) {
+        int from = Math.max(0, segments.size() - least);
         while (from > 0 && (!(checkpointAt(from) instanceof ClockMap before) || isWanted.test(before))) {
             from--;
         }
-        return blocksFrom(from);
+        return List.copyOf(segments.subList(from, segments.size())).stream()
+                .map(name -> new Remains(
+                        name.number(), remainsAt(segments.indexOf(name)).blocks()));
+    }
+
+    /**
+     * Deletes its first segment, for a caller that is moving the blocks to the new log and has found the disk full.
+     * Returns whether it did.
+     *
+     * @param reached the segment whose blocks the caller has in hand. It has moved those before.
+     */
+    public boolean makeRoomForMove(long reached, CausalContext stored) {
+        // The last may go only if the spans go on naming its writes.
+        boolean mayGo = !segments.isEmpty()
+                && segments.getFirst().number() <= reached
+                && (segments.size() > 1 || spans.bytesOf(reached) > 0)
+                && endOf(0) instanceof ClockMap end
+                && stored.covers(end)
+                && !remainsAt(0).wasRefused();
+        if (mayGo) {
+            deleteFirst();
+        }
+        return mayGo;
     }
 
     /** Deletes what is held here, and on another disk too. Until then it is a second copy, should the store fail. */

@@ -66,7 +66,7 @@ final class SegmentAppender implements AutoCloseable {
     }
 
     void syncSpans() {
-        spans.sync();
+        spans.sync(open());
     }
 
     /** From any thread. */
@@ -95,7 +95,7 @@ final class SegmentAppender implements AutoCloseable {
                 CommitFile last = openFile) {
             if (poison == null) {
                 last.trim();
-                spans.sync();
+                spans.sync(open());
             }
         }
     }

@@ -2,8 +2,10 @@ package tideline.server;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.base.disk.Disk;
@@ -21,16 +23,25 @@ import tideline.store.api.StoreDamagedException;
 final class DamageAtStart {
     private static final Logger LOG = LoggerFactory.getLogger(DamageAtStart.class);
 
-    /** Many refusals pass, and setting aside costs peers a snapshot. */
-    private static final int REFUSALS_BORNE = 2;
+    /** Many refusals pass. Setting the log aside may cost peers a snapshot, but the store costs a train its records. */
+    private static final Duration PATIENCE_WITH_LOG = Duration.ofSeconds(1);
 
+    private static final Duration PATIENCE_WITH_STORE = Duration.ofSeconds(20);
     private static final Duration PAUSE = Duration.ofMillis(500);
 
+    /** Enough to repair the log and then set aside both parts. A disk that needs more spoils what it is given. */
+    private static final int MOST_MENDINGS = 4;
+
     private final DataFolder folder;
-    private int refusals;
+    private Duration waited = Duration.ZERO;
+    private int mendings;
 
     DamageAtStart(DataFolder folder) {
         this.folder = folder;
+    }
+
+    boolean mayGoOn() {
+        return mendings < MOST_MENDINGS;
     }
 
     void mendLog(LogDamagedException damage) throws IOException {
@@ -42,6 +53,7 @@ final class DamageAtStart {
             return;
         }
         if (repaired > 0) {
+            mendings++;
             LOG.warn("{}; repaired {} wrong bytes, but check the disk", damage.getMessage(), repaired);
         } else {
             setLogAside(String.valueOf(damage.getMessage()));
@@ -50,20 +62,23 @@ final class DamageAtStart {
 
     /** Throws it again if several files refuse, since it is then the device that has failed, and not a sector. */
     void onRefusal(ReadRefusedException refusal) throws IOException {
-        if (triesAgain()) {
+        if (triesAgain(PATIENCE_WITH_LOG)) {
             return;
         }
-        Disk log = new FileDisk(folder.log());
-        if (log.list().stream().filter(name -> refuses(log, name)).limit(2).count() > 1) {
+        if (severalRefuse(folder.log(), _ -> true)) {
             throw refusal;
         }
         setLogAside("the disk will not read some of the log (" + refusal.getMessage() + ")");
     }
 
     void mendStore(StoreDamagedException damage) throws IOException {
-        if (damage.mayPass() && triesAgain()) {
+        if (damage.mayPass() && triesAgain(PATIENCE_WITH_STORE)) {
             return;
         }
+        if (damage.mayPass() && severalRefuse(folder.store(), name -> name.endsWith(".sst"))) {
+            throw damage;
+        }
+        mendings++;
         LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
         if (!isStoreLogged()) {
             folder.quarantine().awaitUnknownWrites();
@@ -71,16 +86,15 @@ final class DamageAtStart {
         folder.quarantine().takeStore(folder.store());
     }
 
-    private boolean triesAgain() {
-        if (refusals++ < REFUSALS_BORNE) {
-            LockSupport.parkNanos(PAUSE.toNanos());
-            return true;
-        }
-        refusals = 0;
-        return false;
+    private boolean triesAgain(Duration patience) {
+        boolean tries = waited.compareTo(patience) < 0;
+        waited = tries ? waited.plus(PAUSE) : Duration.ZERO;
+        LockSupport.parkNanos(tries ? PAUSE.toNanos() : 0);
+        return tries;
     }
 
     private void setLogAside(String problem) throws IOException {
+        mendings++;
         LOG.error("{}; setting the log aside, to take back what can be read", problem);
         // The new log gives the same positions to other writes.
         Files.deleteIfExists(folder.runs());
@@ -98,6 +112,16 @@ final class DamageAtStart {
         } catch (LogDamagedException | ReadRefusedException _) {
             return Log.exists(log);
         }
+    }
+
+    private static boolean severalRefuse(Path part, Predicate<String> isCounted) {
+        Disk disk = new FileDisk(part);
+        return disk.list().stream()
+                        .filter(isCounted)
+                        .filter(name -> refuses(disk, name))
+                        .limit(2)
+                        .count()
+                > 1;
     }
 
     private static boolean refuses(Disk disk, String name) {

@@ -199,6 +199,7 @@ public final class Server implements AutoCloseable {
             Quarantine.condemn(folder.store());
         }
         clients.pause();
+        http.seeOff();
         close(Duration.ofMinutes(1));
         return start(config, clients);
     }

@@ -1,16 +1,18 @@
 package tideline.server;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.LineageCopy;
 import tideline.log.Log;
 import tideline.log.LogDamagedException;
-import tideline.log.LogExtent;
 import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.server.disk.Quarantine;
@@ -29,13 +31,10 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         implements AutoCloseable {
     private static final Duration DEFAULT_RECLAIM_AFTER = Duration.ofHours(24);
 
-    /** Enough to try again, repair the log, and then set aside both parts. A disk that needs more spoils what it is given. */
-    private static final int MOST_MENDINGS = 10;
-
     /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
     static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException {
         var mender = new DamageAtStart(folder);
-        for (int mendings = 0; mendings < MOST_MENDINGS; mendings++) {
+        while (mender.mayGoOn()) {
             try {
                 return openAsItIs(config, folder, host);
             } catch (LogDamagedException damage) {
@@ -68,6 +67,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         var lineage = new Lineage(new LineagePages());
         var disk = new FileDisk(folder.log());
         Quarantine quarantine = folder.quarantine();
+        boolean isLogNew = !Log.exists(disk);
         quarantine.bequeath(disk);
         try (var opened = new ResourceStack()) {
             Log log = opened.add(
@@ -77,11 +77,13 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
                 quarantine.makeRoom();
             }
             var lineageCopy = opened.add(new LineageCopy(new FileDisk(folder.store()), lineage));
-            LogExtent extent = log.extent();
-            // A new log says nothing of what the store should hold.
-            StoreInspection.requireNoTableLost(
-                    folder.store(),
-                    stored -> !extent.newest().isEmpty() && new CausalContext(lineage, stored).covers(extent.oldest()));
+            ClockMap cutoff = log.extent().oldest();
+            List<Path> doubtful = StoreInspection.requireNoTableLost(
+                    folder.store(), stored -> new CausalContext(lineage, stored).covers(cutoff));
+            if (isLogNew && !doubtful.isEmpty()) {
+                // It says nothing of what the store should hold.
+                quarantine.takeTables(doubtful);
+            }
             RocksStore store = opened.add(RocksStore.open(folder.store(), lineage));
             if (!lineage.knows(store.applied())) {
                 quarantine.awaitWrites(store.applied());

@@ -126,6 +126,20 @@ class StoreFaultTest {
         }
     }
 
+    @Test
+    void aTableThatAKillLeftBehindIsNoDamageEvenBesideANewLog() throws Exception {
+        try (var train = train(NOBODY)) {
+            write(train, "notes", "");
+        }
+        Files.copy(RecoveryFromDamageTest.largestTable(file("store")), file("store/000999.sst"));
+        FileTrees.delete(file("log"));
+
+        try (var train = train(NOBODY)) {
+            train.get("/v1/records/notes/0?allow_partial=true").expect(200);
+            assertFalse(Files.exists(file("salvage")));
+        }
+    }
+
     private void fill(TestServer depot) throws Exception {
         try (var train = train(depot.listenAddress())) {
             write(train, "notes", "?wait_for=peer&timeout=60s");

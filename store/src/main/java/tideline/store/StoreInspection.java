@@ -1,6 +1,7 @@
 package tideline.store;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import tideline.clock.ClockMap;
@@ -13,6 +14,7 @@ import tideline.store.memtable.HotRecordCache;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.memtable.StoreView;
 import tideline.store.rocks.RocksDatabase;
+import tideline.store.rocks.UnlistedTables;
 import tideline.store.work.StoreHost;
 import tideline.store.work.SystemHost;
 import tideline.store.work.WorkerPool;
@@ -22,15 +24,18 @@ public record StoreInspection(ClockMap map, long records) {
     /**
      * Readies a store for opening, which deletes the tables that it does not list.
      *
-     * @param isEnough whether a log has every write beyond these. If not, such a table may be the last copy of some.
+     * @param isEnough whether the log has every write beyond these. If not, such a table may be the last copy of some.
+     * @return those that a record at the end of the list may have named, before it was torn or rotted
      * @throws StoreDamagedException with every table still there
      */
-    public static void requireNoTableLost(Path folder, Predicate<ClockMap> isEnough) {
-        if (RocksDatabase.labelBesideUnlistedTables(folder) instanceof byte[] label
-                && !isEnough.test(AppliedMaps.fromLabel(label).map())) {
+    public static List<Path> requireNoTableLost(Path folder, Predicate<ClockMap> isEnough) {
+        UnlistedTables unlisted = UnlistedTables.in(folder);
+        if (!unlisted.files().isEmpty()
+                && !isEnough.test(AppliedMaps.fromLabel(unlisted.label()).map())) {
             throw new StoreDamagedException(
                     "the store is damaged: its MANIFEST has lost tables that the log cannot replace");
         }
+        return unlisted.listWasCut() ? unlisted.files() : List.of();
     }
 
     /**

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
@@ -22,7 +23,7 @@ public final class MemoryDisk implements Disk {
     private final Map<String, Inode> durable = new TreeMap<>();
     private final Map<Inode, Long> unreadable = new HashMap<>();
     private final List<Consumer<Map<String, Inode>>> unsynced = new ArrayList<>();
-    private long capacityBytes = Long.MAX_VALUE;
+    private LongSupplier capacity = () -> Long.MAX_VALUE;
     private long changesUntilPowerCut = Long.MAX_VALUE;
     private boolean nextSyncFails;
     private @Nullable String failingName;
@@ -54,7 +55,12 @@ public final class MemoryDisk implements Disk {
     }
 
     public synchronized void capacity(long bytes) {
-        capacityBytes = bytes;
+        capacity = () -> bytes;
+    }
+
+    /** For a disk that others share. */
+    public synchronized void capacity(LongSupplier bytes) {
+        capacity = bytes;
     }
 
     public synchronized void flipBit(String name, long offset) {
@@ -146,6 +152,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public synchronized long usableBytes() {
+        long capacityBytes = capacity.getAsLong();
         return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - usedBytes());
     }
 

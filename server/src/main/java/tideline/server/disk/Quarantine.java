@@ -44,6 +44,19 @@ public final class Quarantine {
         take(store, "store");
     }
 
+    /** Sets some of a store's tables aside, as if they were a store of their own. */
+    public void takeTables(List<Path> tables) throws IOException {
+        if (logDisks().isEmpty()) {
+            awaitUnknownWrites();
+        }
+        Path place = nextPlace("store");
+        Disk aside = new FileDisk(place);
+        for (Path table : tables) {
+            Files.move(table, place.resolve(table.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        }
+        aside.syncFolder();
+    }
+
     /** Records what a store holds, before it is set aside with no log to say so. */
     public void awaitWrites(ClockMap writes) {
         SalvagedLog.standIn(new FileDisk(nextPlace("log")), writes);

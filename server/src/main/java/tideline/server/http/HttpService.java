@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Speaks HTTP/1.1 on the channels that it is given, within bounded memory.
@@ -29,6 +30,7 @@ public final class HttpService {
     private final Map<Channel, HttpConnection> connections = new ConcurrentHashMap<>();
     private final AtomicBoolean paused = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile boolean seeingOff;
 
     public HttpService(Handler handler, int maxConnections, BodyBudget budget) {
         this.handler = handler;
@@ -39,7 +41,7 @@ public final class HttpService {
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        var connection = new HttpConnection(channel, handler, budget, new HeldPermits(paused::get));
+        var connection = new HttpConnection(channel, handler, budget, new HeldPermits(() -> seeingOff || paused.get()));
         connections.put(channel, connection);
         threads.execute(() -> {
             try {
@@ -57,6 +59,15 @@ public final class HttpService {
 
     public int connectionCount() {
         return connections.size();
+    }
+
+    /** Ends each connection with its next answer, and gives those that are in use the time for one. Before a {@link #drain}. */
+    public void seeOff() {
+        seeingOff = true;
+        for (long end = System.nanoTime() + MIN_IDLE.toNanos();
+                !connections.isEmpty() && System.nanoTime() - end < 0; ) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+        }
     }
 
     /** Closes each connection as it falls idle, and the rest when the grace is over. Stop accepting first. */

@@ -23,7 +23,7 @@ import tideline.store.api.StoreDamagedException;
  *
  * <p>A record is {@code checksum:4 length:2 type:1}, little-endian, and then its bytes. None crosses a block.
  */
-public final class ManifestCheck {
+final class ManifestCheck {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 7;
     private static final int TYPE_AT = 6;
@@ -43,8 +43,10 @@ public final class ManifestCheck {
     /**
      * As {@link #check}, and cuts off such a last record. It may have been whole and have rotted since, so the caller must
      * make sure that the tables which it named are not needed before RocksDB may delete them.
+     *
+     * @return whether there was one
      */
-    public static void cutTornTail(Path folder) {
+    static boolean cutTornTail(Path folder) {
         if (manifestIn(folder) instanceof Path manifest) {
             byte[] bytes = read(manifest);
             int end = soundBytes(bytes, manifest);
@@ -54,8 +56,10 @@ public final class ManifestCheck {
                     file.truncate(end);
                     file.sync();
                 }
+                return true;
             }
         }
+        return false;
     }
 
     private static @Nullable Path manifestIn(Path folder) {

@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -23,7 +22,6 @@ import tideline.store.work.StoreHost;
 public final class RocksDatabase implements AutoCloseable {
     static final byte[] LABEL_KEY = {0};
     private static final String CACHE_FOLDER = "incoming";
-    private static final int FEW_OPEN_TABLES = 32;
 
     private final StoreHost host;
     private final RocksOptions rocksOptions;
@@ -79,30 +77,6 @@ public final class RocksDatabase implements AutoCloseable {
             return database;
         } catch (RocksDBException e) {
             database.close();
-            throw RocksFailures.of(e);
-        }
-    }
-
-    /**
-     * The label, if opening the store would delete tables that its list of files does not name. Those are what a crash
-     * left of a flush or a compaction, unless the list has lost its end. A store with no label gives no bytes.
-     */
-    public static byte @Nullable [] labelBesideUnlistedTables(Path folder) {
-        RocksDB.loadLibrary();
-        ManifestCheck.cutTornTail(folder);
-        long tables = FileTrees.children(folder).stream()
-                .filter(file -> file.toString().endsWith(".sst"))
-                .count();
-        if (tables == 0) {
-            return null;
-        }
-        try (RocksOptions rocksOptions = new RocksOptions();
-                RocksDB db = RocksDB.openReadOnly(
-                        rocksOptions.options().setMaxOpenFiles(FEW_OPEN_TABLES), folder.toString())) {
-            return db.getLiveFilesMetaData().size() == tables
-                    ? null
-                    : Objects.requireNonNullElse(db.get(LABEL_KEY), new byte[0]);
-        } catch (RocksDBException e) {
             throw RocksFailures.of(e);
         }
     }

@@ -96,6 +96,23 @@ class SalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aDiskWithNoRoomForASecondCopyOfTheUnsentWritesStillSendsThemByDelta() {
+        readClosureAndWriteInTunnel();
+        for (int record = 0; record < 400; record++) {
+            save(train, 3);
+        }
+        train.process().store().flush();
+        train.damageLog(log -> log.open(log.list().getFirst()).write(0, new byte[16]));
+        train.shareRoomWithSalvage(8_000);
+        train.start();
+        leaveTunnel.run();
+
+        runUntilCaughtUp(near);
+        finish();
+        assertEquals(0, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
     void aWriteWaitsForOneThatItsAuthorHadReadThoughADepotBeyondAPartitionHasGivenAllItHas() {
         fleet.network().separate(near, far);
         fleet.network().separate(near, fleet.at("depot-2"));
