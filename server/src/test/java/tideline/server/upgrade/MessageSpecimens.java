@@ -93,7 +93,8 @@ final class MessageSpecimens {
             new Message.AbsentDepots(List.of("depot-1")),
             new Message.Fellows(List.of("depot-1", "depot-2")),
             new Message.Awaiting(List.of(new Message.Awaiting.Run("depot-1", 2))),
-            new Message.LetOff(new Message.Awaiting.Run("depot-1", 2)));
+            new Message.LetOff(new Message.Awaiting.Run("depot-1", 2)),
+            new Message.StoreUnsound());
 
     private MessageSpecimens() {}
 

@@ -1,11 +1,9 @@
 package tideline.sync.scrub;
 
 import java.util.List;
-import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.retention.LogMaintenance;
@@ -14,6 +12,7 @@ import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.RangeDeclined;
 import tideline.sync.wire.Message.RangeDiffers;
 import tideline.sync.wire.Message.RangeDigest;
+import tideline.sync.wire.Message.StoreUnsound;
 import tideline.sync.wire.Peer;
 
 /**
@@ -25,16 +24,10 @@ public final class Scrubber {
     public interface Peers {
         List<Peer> depots();
 
-        /** Whether a linked peer holds every write that has left the log, or cannot be read there. */
-        boolean isCutoffHeldByPeer();
-    }
+        List<Peer> allButNeighbours();
 
-    /** Of all of the log, just before the store is given up. */
-    private enum LogCheck {
-        DUE,
-        UNDER_WAY,
-        DONE,
-        ACTED_ON
+        /** Those that hold every write which has left the log, or cannot be read there. */
+        List<Peer> holdingCutoff();
     }
 
     /** Progress is saved whenever the scrub could have taken this many steps: about every two minutes. */
@@ -47,12 +40,12 @@ public final class Scrubber {
     private final ComparisonClient client;
     private final ComparisonServer server;
     private final ScrubThrottle saving;
-    private boolean damageReported;
-    private LogCheck logCheck = LogCheck.DUE;
+    private final StoreReplacement replacement;
 
     public Scrubber(Environment env, LogMaintenance logMaintenance) {
         this.env = env;
         var store = new StoreReader(env);
+        replacement = new StoreReplacement(env);
         divergences = new Divergences(env);
         ScrubProgress saved = ScrubProgress.load(env.storage().disk());
         logScrub = new LogScrub(env, logMaintenance, new ScrubThrottle(env, 31 / 64.0));
@@ -84,9 +77,7 @@ public final class Scrubber {
     }
 
     public void tick(ReplicaState state, Peers peers) {
-        if (env.storeHealth().damage() instanceof StoreDamagedException damage) {
-            replaceStoreIfSafe(damage, peers);
-        }
+        replacement.tick(peers);
         if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
             server.tick();
         }
@@ -98,12 +89,14 @@ public final class Scrubber {
             case RangeDigest digest -> client.on(peer, digest);
             case RangeDeclined _ -> client.forget(peer);
             case RangeDiffers _ -> server.onDiffers(peer);
+            case StoreUnsound _ -> replacement.onUnsound(peer);
         }
     }
 
     public void onLinkClosed(Peer peer) {
         client.forget(peer);
         server.forget(peer);
+        replacement.forget(peer);
     }
 
     public ReplicaStatus.Scrub describe() {
@@ -116,29 +109,6 @@ public final class Scrubber {
                 client.comparedRecords(),
                 divergences.count(),
                 divergences.last());
-    }
-
-    /**
-     * A damaged store is replaced whole. Until the log or a linked peer can supply all of it, the replica is better off
-     * with what it has: a train in a tunnel would otherwise trade one bad block for an empty database.
-     */
-    private void replaceStoreIfSafe(StoreDamagedException damage, Peers peers) {
-        boolean isReplaceable = env.storeHealth().isLasting()
-                && (env.log().servable().oldest().isEmpty() || peers.isCutoffHeldByPeer());
-        if (isReplaceable && logCheck == LogCheck.DONE) {
-            env.report(new ReplicaEvent.StoreGivenUp(String.valueOf(damage.getMessage())));
-            logCheck = LogCheck.ACTED_ON;
-        } else if (isReplaceable && logCheck == LogCheck.DUE) {
-            // The store's fault may not be the only one.
-            logCheck = LogCheck.UNDER_WAY;
-            env.loop().offload(Lane.UPKEEP, env.log()::checkAll, _ -> logCheck = LogCheck.DONE);
-        } else if (logCheck == LogCheck.DONE) {
-            logCheck = LogCheck.DUE;
-        }
-        if (!damageReported) {
-            damageReported = true;
-            env.report(new ReplicaEvent.StoreDamaged(String.valueOf(damage.getMessage())));
-        }
     }
 
     private static boolean isCatchingUp(ReplicaState state) {

@@ -240,11 +240,19 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
     @Override
-    public boolean isCutoffHeldByPeer() {
+    public List<Peer> holdingCutoff() {
         long soundFrom = env.log().soundFrom();
-        return isHeldByPeer(env.log().servable().oldest())
-                || table.withoutNeighbours().stream()
-                        .anyMatch(session -> session.outbound().isConfirmedThrough(soundFrom));
+        ClockMap cutoff = env.log().servable().oldest();
+        return table.withoutNeighbours().stream()
+                .filter(session -> session.heldByPeer().covers(cutoff)
+                        || session.outbound().isConfirmedThrough(soundFrom))
+                .<Peer>map(Session::link)
+                .toList();
+    }
+
+    @Override
+    public List<Peer> allButNeighbours() {
+        return table.withoutNeighbours().stream().<Peer>map(Session::link).toList();
     }
 
     @Override

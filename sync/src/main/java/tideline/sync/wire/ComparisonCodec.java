@@ -10,6 +10,7 @@ import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.RangeDeclined;
 import tideline.sync.wire.Message.RangeDiffers;
 import tideline.sync.wire.Message.RangeDigest;
+import tideline.sync.wire.Message.StoreUnsound;
 
 /** The part of the {@link Codec} for comparing records. */
 final class ComparisonCodec {
@@ -28,15 +29,17 @@ final class ComparisonCodec {
             }
             case RangeDiffers _ -> out.oneByte(2);
             case RangeDeclined _ -> out.oneByte(3);
+            case StoreUnsound _ -> out.oneByte(4);
         }
     }
 
     static Comparison read(ByteReader in, Supplier<ClockMap> readMap) {
-        return switch ((int) in.upTo(3)) {
+        return switch ((int) in.upTo(4)) {
             case 0 -> new CompareRange(KeyInterval.readFrom(in), readMap.get());
             case 1 -> new RangeDigest(KeyInterval.readBound(in), in.fixedLong(), in.list(ByteReader::fixedLong));
             case 2 -> new RangeDiffers();
-            default -> new RangeDeclined();
+            case 3 -> new RangeDeclined();
+            default -> new StoreUnsound();
         };
     }
 }

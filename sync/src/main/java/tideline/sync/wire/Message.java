@@ -147,6 +147,10 @@ public sealed interface Message {
     @Since(3)
     record RangeDeclined() implements Comparison {}
 
+    /** The sender's store is damaged, so it may be unable to make a snapshot. It stands for as long as the link does. */
+    @Since(4)
+    record StoreUnsound() implements Comparison {}
+
     /** The last {@link RangeDigest} did not match. */
     @Since(3)
     record RangeDiffers() implements Comparison {}

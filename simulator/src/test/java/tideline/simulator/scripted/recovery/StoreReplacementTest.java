@@ -1,0 +1,60 @@
+package tideline.simulator.scripted.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.model.ReplicaEvent;
+
+/** The logs no longer reach back, so only a peer can refill a store. */
+class StoreReplacementTest extends Script {
+    private Machine depot;
+    private Machine train;
+
+    @BeforeEach
+    void addFleet() {
+        depot = fleet.addDepot("depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        keepWriting(depot, train);
+        fleet.runFor(BEYOND_RETENTION);
+    }
+
+    @RepeatedTest(SEEDS)
+    void twoDamagedStoresAreNotGivenUpForEachOther() {
+        Runnable meet = fleet.network().isolate(train);
+        fleet.runFor(ofSeconds(15));
+        List.of(depot, train).forEach(each -> each.replica().noteDamage(new StoreDamagedException("a bad block")));
+        meet.run();
+        fleet.runFor(ofSeconds(30));
+        assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
+
+        fleet.addTrain("train-2", "depot-1");
+        fleet.runUntil(() -> wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aRefusalCostsTheStoreOnlyOnceItHasLasted() {
+        var refusal = StoreDamagedException.ofRefusal(new IOException("Input/output error"));
+        for (int second = 0; second < 25; second++) {
+            train.replica().noteDamage(refusal);
+            fleet.runFor(ofSeconds(1));
+        }
+        assertTrue(train.status().scrub().storeDamaged());
+        fleet.runFor(ofSeconds(125));
+        assertFalse(train.status().scrub().storeDamaged() || wasReported(ReplicaEvent.StoreGivenUp.class));
+
+        for (int second = 0; second < 40; second++) {
+            train.replica().noteDamage(refusal);
+            fleet.runFor(ofSeconds(1));
+        }
+        assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+}

@@ -1,0 +1,90 @@
+package tideline.sync.scrub;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message.StoreUnsound;
+import tideline.sync.wire.Peer;
+
+/**
+ * Decides when a damaged store is given up, which is done whole. Until the log or a linked peer can supply all of it, the
+ * replica is better off with what it has: a train in a tunnel would otherwise trade one bad block for an empty database.
+ */
+final class StoreReplacement {
+    /** Two replicas must not each give up its store on the strength of the other's, so each first says what it has found. */
+    private static final long REPLY_MILLIS = 3_000;
+
+    private enum Phase {
+        WAITING,
+        /** The store's fault may not be the only one. */
+        CHECKING_LOG,
+        LOG_CHECKED,
+        GIVEN_UP
+    }
+
+    private final Environment env;
+    private final Map<Peer, Long> toldMillis = new LinkedHashMap<>();
+    private final Set<Peer> unsound = new LinkedHashSet<>();
+    private Phase phase = Phase.WAITING;
+    private boolean isReported;
+
+    StoreReplacement(Environment env) {
+        this.env = env;
+    }
+
+    void tick(Scrubber.Peers peers) {
+        if (!(env.storeHealth().damage() instanceof StoreDamagedException damage)) {
+            return;
+        }
+        String problem = String.valueOf(damage.getMessage());
+        if (!isReported) {
+            isReported = true;
+            env.report(new ReplicaEvent.StoreDamaged(problem));
+        }
+        if (env.storeHealth().isLasting()) {
+            peers.allButNeighbours().forEach(this::tell);
+            boolean canBeRefilled = env.log().servable().oldest().isEmpty()
+                    || peers.holdingCutoff().stream().anyMatch(this::seemsSound);
+            phase = switch (phase) {
+                case WAITING -> canBeRefilled ? checkLog() : phase;
+                case LOG_CHECKED -> canBeRefilled ? giveUp(problem) : Phase.WAITING;
+                case CHECKING_LOG, GIVEN_UP -> phase;
+            };
+        }
+    }
+
+    void onUnsound(Peer peer) {
+        unsound.add(peer);
+    }
+
+    void forget(Peer gone) {
+        toldMillis.remove(gone);
+        unsound.remove(gone);
+    }
+
+    private void tell(Peer peer) {
+        if (toldMillis.putIfAbsent(peer, env.nowMillis()) == null && peer.canTake(StoreUnsound.class)) {
+            peer.send(new StoreUnsound());
+        }
+    }
+
+    private boolean seemsSound(Peer peer) {
+        return !unsound.contains(peer)
+                && env.nowMillis() - toldMillis.getOrDefault(peer, env.nowMillis()) >= REPLY_MILLIS;
+    }
+
+    private Phase checkLog() {
+        env.loop().offload(Lane.UPKEEP, env.log()::checkAll, _ -> phase = Phase.LOG_CHECKED);
+        return Phase.CHECKING_LOG;
+    }
+
+    private Phase giveUp(String problem) {
+        env.report(new ReplicaEvent.StoreGivenUp(problem));
+        return Phase.GIVEN_UP;
+    }
+}
