@@ -146,4 +146,9 @@ def worse_damage(trial):
         trial.check("damage", depot.shows(mark(train, victim.name)), f"a write after damage to {victim.name} did not spread")
     train.kill()
     (train.data / "replica.properties").write_bytes(b"junk\n")
-    refuses_to_start(trial, "damage", "a garbled replica.properties", *train.arguments())
+    train.start()
+    trial.converges("a garbled replica.properties")
+    train.kill()
+    for name in "replica.properties", "replica.copy":
+        (train.data / name).write_bytes(b"junk\n")
+    refuses_to_start(trial, "damage", "a garbled replica.properties and copy", *train.arguments())

@@ -6,17 +6,20 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Properties;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tideline.base.disk.DiskFullException;
+import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.server.disk.DiskReserve;
 import tideline.server.disk.FolderLock;
@@ -27,6 +30,7 @@ import tideline.server.disk.Quarantine;
  *
  * <pre>
  * replica.properties   the folder's format version, and the name of the replica that owns it
+ * replica.copy         the same, with a checksum
  * lock                 empty; locked as well as the folder, for older releases, and for file systems that lock only files
  * own-puts             the records that were put here since restoring began, while that lasts
  * runs                 where in the log each recent start began, for the change feed
@@ -38,13 +42,7 @@ import tideline.server.disk.Quarantine;
  * </pre>
  */
 public final class DataFolder implements Closeable {
-    /** Rises with any format inside the folder, or an older block would be taken for damage and set aside. */
-    private static final String FORMAT = "2";
-
-    /** A line that folders lack if they were made by a release that never reclaimed. */
-    private static final String RECLAIMS = "reclaims=true";
-
-    private static final String IDENTITY = "replica.properties";
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     /** POSIX drops a process's lock when any of its handles on the file closes, so a second must never be opened. */
     private static final Set<Path> HELD_BY_THIS_PROCESS = ConcurrentHashMap.newKeySet();
@@ -52,6 +50,7 @@ public final class DataFolder implements Closeable {
     private final Path path;
     private final FileChannel lock;
     private final FolderLock folderLock = new FolderLock();
+    private @Nullable FolderIdentity identity;
 
     private DataFolder(Path path) throws IOException, StartupException {
         this.path = path;
@@ -73,36 +72,43 @@ public final class DataFolder implements Closeable {
             try {
                 folder.claim(name);
                 return folder;
-            } catch (IOException | StartupException e) {
+            } catch (IOException | StartupException | RuntimeException e) {
                 folder.close();
                 throw e;
             }
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException | DiskFullException e) {
             throw new StartupException("cannot use " + path + " as the data folder: " + e, e);
         }
     }
 
     /** The name of the replica that a folder belongs to. */
     public static String ownerOf(Path path) throws IOException, StartupException {
-        Path file = path.resolve(IDENTITY);
-        if (!Files.exists(file)) {
-            throw new StartupException(path + " has no " + IDENTITY + ", so it is not a replica's data folder");
+        try {
+            return FolderIdentity.of(path, null).name();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
-        var identity = new Properties();
-        identity.load(new StringReader(
-                Files.readString(file, StandardCharsets.ISO_8859_1).replace('\\', '/')));
-        String format = identity.getProperty("format", "none");
-        if (!format.equals(FORMAT)) {
-            throw new StartupException("the data folder " + path + " has the unknown format version " + format
-                    + "; this release reads version " + FORMAT + ", so run the release that wrote it");
-        }
-        return identity.getProperty("name", "");
     }
 
     /** False for a folder from an older release, whose fleet may have replicas that cannot take a whole snapshot. */
-    boolean reclaimsByDefault() throws IOException {
-        return Files.readAllLines(path.resolve(IDENTITY), StandardCharsets.ISO_8859_1)
-                .contains(RECLAIMS);
+    boolean reclaimsByDefault() {
+        return Objects.requireNonNull(identity).reclaimsByDefault();
+    }
+
+    /** Whether {@code replica.properties} has changed since the replica last started. */
+    public boolean isIdentityInDoubt() {
+        return FolderIdentity.isInDoubt(new FileDisk(path));
+    }
+
+    /** For a replica that is starting. Puts right whichever of its two identity files needs it, if there is room. */
+    void mendIdentity() {
+        try {
+            if (Objects.requireNonNull(identity).save(new FileDisk(path))) {
+                LOG.warn("{} was damaged, and is written again from its copy; check the disk", FolderIdentity.FILE);
+            }
+        } catch (DiskFullException _) {
+            // A later start will.
+        }
     }
 
     public Path log() {
@@ -119,7 +125,12 @@ public final class DataFolder implements Closeable {
 
     /** Undoes the setting up of a new folder. */
     public void erase() {
-        for (Path part : List.of(store(), log(), path.resolve(IDENTITY), path.resolve("lock"))) {
+        for (Path part : List.of(
+                store(),
+                log(),
+                path.resolve(FolderIdentity.FILE),
+                path.resolve(FolderIdentity.COPY),
+                path.resolve("lock"))) {
             FileTrees.delete(part);
         }
     }
@@ -151,10 +162,11 @@ public final class DataFolder implements Closeable {
         if (!folderLock.tryLock(path) || lock.tryLock() == null) {
             throw inUse();
         }
-        if (!Files.exists(path.resolve(IDENTITY)) && !Files.exists(log()) && !Files.exists(store())) {
+        if (!Files.exists(path.resolve(FolderIdentity.FILE)) && !Files.exists(log()) && !Files.exists(store())) {
             writeIdentity(name);
         }
-        String owner = ownerOf(path);
+        identity = FolderIdentity.of(path, name);
+        String owner = identity.name();
         if (!owner.equals(name)) {
             throw new StartupException("the data folder " + path + " belongs to the replica named " + owner + ", not "
                     + name + "; check --name and --data");
@@ -175,10 +187,7 @@ public final class DataFolder implements Closeable {
     }
 
     private void writeIdentity(String name) throws IOException {
-        Path draft = path.resolve(IDENTITY + ".draft");
-        Files.writeString(draft, "format=" + FORMAT + "\nname=" + name + "\n" + RECLAIMS + "\n");
-        force(draft);
-        Files.move(draft, path.resolve(IDENTITY), StandardCopyOption.ATOMIC_MOVE);
+        FolderIdentity.ofNewFolder(name).save(new FileDisk(path));
         for (Path folder = path; folder != null && Files.isWritable(folder); folder = folder.getParent()) {
             force(folder);
         }

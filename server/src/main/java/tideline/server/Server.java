@@ -121,6 +121,7 @@ public final class Server implements AutoCloseable {
         this.clients = clients;
         guard = new AccessGuard(config);
         folder = resources.add(DataFolder.open(config.data(), config.replica().name()));
+        folder.mendIdentity();
         folder.reserve().releaseIfNeeded();
         disk = DiskBudget.of(config.data());
         network = resources.add(new SocketNetwork(

@@ -102,7 +102,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         }
     }
 
-    private static ReplicaSettings settingsFor(Config config, DataFolder folder) throws IOException {
+    private static ReplicaSettings settingsFor(Config config, DataFolder folder) {
         ReplicaSettings given = config.replica();
         return given.reclaimAfterMillis() == ReplicaSettings.NEVER && folder.reclaimsByDefault()
                 ? given.withReclaimAfter(DEFAULT_RECLAIM_AFTER.toMillis())

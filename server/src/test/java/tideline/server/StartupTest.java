@@ -38,6 +38,20 @@ class StartupTest {
     }
 
     @Test
+    void aRottenIdentityIsWrittenAgainFromItsCopy() throws Exception {
+        TestServer.depot(dir, "data").close();
+        Path file = dir.resolve("data/replica.properties");
+        String sound = Files.readString(file);
+        for (String rotten :
+                List.of("", "\0".repeat(30), sound.replace("data", "dbta"), sound.replace("format", "fnrmat"))) {
+            Files.writeString(file, rotten);
+            assertRefused(config("other", ANY_PORT, LOOPBACK_ONLY), "belongs to the replica named");
+            TestServer.depot(dir, "data").close();
+            assertEquals(sound, Files.readString(file));
+        }
+    }
+
+    @Test
     void aSecondProcessIsKeptOutThoughTheLockFileWasDeleted() throws Exception {
         try (var _ = TestServer.depot(dir, "data")) {
             Files.delete(dir.resolve("data/lock"));

@@ -41,6 +41,9 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         if (disk.list().contains(ReplicaMetadata.FILE) && ReplicaMetadata.load(disk) == null) {
             problems.add("log/" + ReplicaMetadata.FILE + " is damaged");
         }
+        if (folder.isIdentityInDoubt()) {
+            problems.add("replica.properties differs from its copy");
+        }
         var held = new CausalContext(
                 lineage, log == null ? ClockMap.EMPTY : log.extent().newest());
         if (!folder.quarantine().logs().stream().allMatch(salvaged -> salvaged.isHeld(held))) {
