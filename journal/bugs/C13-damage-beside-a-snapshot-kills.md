@@ -1,6 +1,6 @@
 # C13. Damage that is found beside a snapshot ends the process
 
-Status: open
+Status: mended
 
 Scripts: `damage-beside-a-snapshot-kills`, `damage-met-by-a-snapshot-ends-the-process`
 
@@ -10,15 +10,15 @@ Damage that is found beside a snapshot ends the process. `damage-beside-a-snapsh
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A stop left the snapshot's reader or installer open, and with it the database and its lock.
 
 ## Mend
 
-Not tried yet.
+`RocksStore.close` closes those that are still open. It runs only once no lane is at work, so nothing is forced. A reader that fails is closed at once.
 
 ## Test
 
-None yet but its scripts.
+`StoreDamageTest.aStoreOpensAgainThoughItWasClosedAmidSnapshots` failed without the mend. Both scripts pass, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

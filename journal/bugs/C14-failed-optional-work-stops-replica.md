@@ -1,6 +1,6 @@
 # C14. One failed write of derived data ends the process
 
-Status: open
+Status: mended
 
 Scripts: `failed-optional-work-stops-replica`
 
@@ -10,15 +10,15 @@ One failed write of derived data ends the process. `failed-optional-work-stops-r
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Only a full disk was caught in that work, and anything else that escapes a lane ends the process.
 
 ## Mend
 
-Not tried yet.
+`Environment.offloadRetryable` also bears IO errors and damage to the store: in making, estimating and receiving snapshots, flushing, reclaiming and saving its note. A repacked draft that fails is dropped. A failed ingest is a `StoreFailedException`, which nothing bears, and a failure in `swapIn` still escapes.
 
 ## Test
 
-None yet but its scripts.
+`FailedWriteTest` failed without the mend. The script passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A transfer whose spool fails is fetched again from its start. A failure that lasts is logged at each try.

@@ -1,6 +1,6 @@
 # C17. A depot's own snapshot spool costs it its log, and gives clients 507
 
-Status: open
+Status: mended
 
 Scripts: `snapshot-spool-eats-depots-log`, `snapshot-spool-causes-507`
 
@@ -10,15 +10,15 @@ A depot's own snapshot spool costs it its log, and gives clients 507. `snapshot-
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A spool grew until the disk was full. The log was then cut in the same step as the spool was dropped, and a waiting write gave up before the file had gone.
 
 ## Mend
 
-Not tried yet.
+A spool leaves half of the room that it found, or 256 MB, and is then cut short at a complete key. Its takers are sent what it has, and go on from that key with another. A full disk cuts the log only after 1.5 s, or 4.5 s while snapshots are still held. A snapshot counts as held until its file is deleted.
 
 ## Test
 
-None yet but its scripts.
+`TightDiskTest.aSnapshotThatDoesNotFitGoesInPieces…` failed on two seeds of three without the margin. Both scripts pass, also with `control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A snapshot that would just have fitted goes in several scans. A peer of release 0.1.0 cannot go on from a key, so its spool still takes all the room.

@@ -1,6 +1,6 @@
 # C19. A rotten staged file costs the whole sound store
 
-Status: open
+Status: mended
 
 Scripts: `rotten-staged-file-costs-the-store`
 
@@ -10,15 +10,15 @@ A rotten staged file costs the whole sound store. `rotten-staged-file-costs-the-
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Staged files were verified only when a restart found them.
 
 ## Mend
 
-Not tried yet.
+Each is read through just before the install, on the installer's threads. A bad one is a `MalformedException`, so the transfer is thrown away, and the store is not blamed.
 
 ## Test
 
-None yet but its scripts.
+`StoreDamageTest.aStagedFileThatHasRottedIsNeverInstalled` failed without the mend. The script passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+An install reads all its files once more, while the replica's streams are stopped. Not measured.

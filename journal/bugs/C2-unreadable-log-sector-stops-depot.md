@@ -1,6 +1,6 @@
 # C2. One unreadable sector makes a crash loop
 
-Status: open
+Status: mended
 
 Scripts: `unreadable-log-sector-stops-depot`, `unreadable-store-sector-stops-replica`, `unreadable-sector-prevents-start`
 
@@ -11,15 +11,21 @@ Even in a file that is said not to matter. Two earlier mends lost writes, so rea
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+An IO error escaped from whatever met it, and ended the process.
 
 ## Mend
 
-Not tried yet.
+A refused read is now its own exception, `ReadRefusedException`, and never deletes anything.
+
+- In a sealed segment it is served round, as in L3, and asked for again each minute.
+- In the store it counts as in W2, but only once it has lasted 30 s.
+- At a start the log is set aside after a second of tries, and the store after 20 s. If several files of either refuse, the device has failed, and the replica exits.
+- A set-aside segment is read sector by sector (`TolerantFile`), and again each minute. One whose end is refused is never deleted.
+- `memo`, `scrub`, `reclaim`, `incoming-idle` and `runs` count as missing. `replica.properties` has a checksummed copy.
 
 ## Test
 
-None yet but its scripts.
+`SalvageTest.aSectorThatTheDiskRefuses…`, `LogDamageTest.anUnreadableSectorOfASealedSegment…` and `RecoveryFromDamageTest.aFileThatTheDiskWillNotRead…` failed with the mends taken out. Also `UnreadableSalvageTest`, `StoreReplacementTest.aRefusalCostsTheStoreOnlyOnceItHasLasted` and `StartupTest.aRottenIdentity…`. The three scripts pass, and the two that have `--control` with that too.
 
 ## Attack
 
@@ -27,4 +33,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A start that meets a bad sector in the store's index takes 20 s longer. A new file, `replica.copy`.

@@ -1,6 +1,6 @@
 # C20. One flipped bit prevents every start
 
-Status: open
+Status: mended
 
 Scripts: `damaged-store-block-prevents-every-start`
 
@@ -10,15 +10,15 @@ One flipped bit prevents every start. `damaged-store-block-prevents-every-start`
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+`IndexSet` read the definitions as the server started, outside the loop that mends damage.
 
 ## Mend
 
-Not tried yet.
+It goes on with the definitions that it had, none at a start, and queries scan. The list of indexes gets 503 until they can be read, and that has the store replaced as in W2.
 
 ## Test
 
-None yet but its scripts.
+`StoreFaultTest.aBadBlockWhereTheIndexesAreDefinedPreventsNoStart` failed without the mend. The script passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+The indexes are built again after such a start.

@@ -1,6 +1,6 @@
 # C24. One quota error gives 507 until a restart
 
-Status: open
+Status: mended
 
 Scripts: `passing-quota-error-refuses-writes-for-good`
 
@@ -10,15 +10,15 @@ One quota error gives 507 until a restart. `passing-quota-error-refuses-writes-f
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+RocksDB recovers by itself only from ENOSPC. After any other error in a compaction it refuses every ingest until it is opened again.
 
 ## Mend
 
-Not tried yet.
+A listener clears the error of a compaction, which has changed nothing (`BackgroundErrors`). RocksDB then tries again each second, so after five failures `CompactionPause` turns compaction off for five minutes, from the next flush. A quota's error in writing the MANIFEST cannot be cleared, and has the replica start again within its process.
 
 ## Test
 
-None yet but its scripts.
+`BackgroundErrorsTest` failed without the mend. It fails a compaction with a bad block, as a quota cannot be had in a test. The script passes, also with `--control`, and so did a copy that fails the MANIFEST's write.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One more use of RocksDB's C API.

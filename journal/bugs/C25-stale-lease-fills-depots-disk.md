@@ -1,6 +1,6 @@
 # C25. A lease that is renewed for ever fills the disk, and clients get 507
 
-Status: open
+Status: mended
 
 Scripts: `stale-lease-fills-depots-disk`
 
@@ -10,15 +10,15 @@ A lease that is renewed for ever fills the disk, and clients get 507. `stale-lea
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A write that found the disk full waited only for derived data, and not for the log, which gave way half a second later.
 
 ## Mend
 
-Not tried yet.
+The log is now the last of those that a write waits for (`Replica.canMakeRoom`), and a full disk breaks any lease. The lease itself is unchanged: a peer that never advances looks like one on a bad link, and keeps the log only while there is room.
 
 ## Test
 
-None yet but its scripts.
+`TightDiskTest.aWriteIsToldToWaitForAsLongAsTheLogCanMakeRoom` failed without the mend. The script passes, also with `control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Such a peer can still fill the disk up to `--log-max-size`. Derived data is then dropped, and writes wait about two seconds.

@@ -1,6 +1,6 @@
 # C30. A torn, unsynced MANIFEST record costs the whole store
 
-Status: open
+Status: mended
 
 Scripts: `torn-manifest-record-costs-the-whole-store`
 
@@ -10,15 +10,15 @@ A torn, unsynced MANIFEST record costs the whole store. `torn-manifest-record-co
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+RocksDB accepts a last record that is cut short, but not one that ends in zeros.
 
 ## Mend
 
-Not tried yet.
+`ManifestCheck.cutTornTail` cuts off a bad last record, and L20's check then makes sure that the log has what it named. `verify` changes nothing, and so still reports such a tail as damage.
 
 ## Test
 
-None yet but its scripts.
+`StoreDamageTest.aTornLastRecordOfTheManifestCostsOnlyItsFlush` failed without the mend. The script passes, also with `--control`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+None.

@@ -1,6 +1,6 @@
 # C7. A replica on a full disk cannot start
 
-Status: open
+Status: mended
 
 Scripts: `full-disk-prevents-start-once-lineage-has-grown`, `full-disk-prevents-start-as-the-service-user`, `full-disk-prevents-start-if-another-fills-it`, `no-free-inodes-prevent-start`, `full-btrfs-kills-replica-through-mapped-lineage`
 
@@ -11,15 +11,16 @@ A replica on a full disk cannot start, so it serves no reads and sends no unsent
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+RocksDB makes several files as it opens, and the reserve could be out of reach, taken by another, or of the wrong kind. The mapped lineage needed room too.
 
 ## Mend
 
-Not tried yet.
+A store that finds no room opens read-only, and is opened for writing by the first flush that finds some. Readers of the first keep it until they end. The lineage is no longer mapped (see W1). On a file system that copies on writing, the rewriting of the last commit waits for the next, and `runs` is deleted if it cannot be written.
+A start still needs room for a new folder, for mending damage, and to finish an install that a crash cut short.
 
 ## Test
 
-None yet but its scripts.
+`FullDiskStartTest` failed without the mend. All five scripts pass, also with `--control`. No test or script starts a replica on a full btrfs.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+While it is read-only, writes stay in memory and in the log, and nothing is compacted.

@@ -1,6 +1,6 @@
 # L2. A train says `current`, 404 and "0 unsent" while its own saved writes wait in `salvage/`
 
-Status: open
+Status: mended
 
 Scripts: `synced-while-only-copies-wait-in-salvage`, `current-without-its-own-saved-writes`
 
@@ -12,15 +12,16 @@ Rules 2 and 6. Trap: a gap that can never be filled must not leave the train wit
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Nothing outside `Salvager` knew what a set-aside log held, and it stopped counting as soon as any depot had been caught up with.
 
 ## Mend
 
-Not tried yet.
+`SalvagedLog.known()` names every write that the log had, from its last head, its blocks and `open-spans`. `Salvager` passes that to the [account of gaps](../known-gaps.md), so the replica stays `restoring` until it holds them, and counts them in `unsent_writes`. While intact writes wait, `--until-synced` fails.
+The way out is `tideline salvage`, which marks what it has printed, and then `accept-loss`, which refuses before that. Placing no longer waits for a depot's word.
 
 ## Test
 
-None yet but its scripts.
+`RecoveryFromDamageTest.writesBehindOneThatNobodyHasAreNeverShownAndNeverThrownAway` demanded the old behaviour, and now demands the new. `SalvagedLogTest.aLostEndIsAwaited`. Both scripts pass, also with `--control`.
 
 ## Attack
 
@@ -28,4 +29,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A train that has lost one of its own writes stays `restoring` until an operator comes. A new file `printed` in a set-aside log.

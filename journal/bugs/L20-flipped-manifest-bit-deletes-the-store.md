@@ -1,6 +1,6 @@
 # L20. One flipped bit in the MANIFEST makes RocksDB delete the store's sound tables
 
-Status: open
+Status: mended
 
 Scripts: `flipped-manifest-bit-deletes-the-store`
 
@@ -11,15 +11,16 @@ A length past the end passes for a torn tail. Open it read-only first. Trap: C30
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+RocksDB takes a length that runs past the end for a torn tail, and then deletes every table that the later records name.
 
 ## Mend
 
-Not tried yet.
+`ManifestCheck` verifies every record's checksum first. A bad one with a sound one after it is damage, and the store is set aside whole. Otherwise the store is opened read-only, to see which tables it no longer lists. They may be deleted only if the log has every write beyond the rest. If the log is new, and the MANIFEST's end was bad, they are moved to `salvage/`.
+The first form set the whole store aside whenever the log was empty, which an attacker showed to happen after an ordinary kill.
 
 ## Test
 
-None yet but its scripts.
+`StoreDamageTest.noFlippedLengthInTheManifestCostsATable…` and `StoreFaultTest.aTableThatAKillLeftBehindIsNoDamage…` failed with their mends taken out. The script passes in both modes.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One read-only open at each start.

@@ -1,6 +1,6 @@
 # L3. Mending a damaged log deletes the sound copy of unsent writes
 
-Status: open
+Status: mended
 
 Scripts: `second-fault-loses-unsent-writes`, `damaged-train-log-forces-snapshots-on-the-fleet`
 
@@ -11,15 +11,20 @@ Two bad sectors that hold only a depot's records lose all 201 of the train's own
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Both ways of mending took the store for proof that a write was safe. `Log.discard` deleted every segment up to the damage, and a start raised the new log over all that the store held, and then deleted the old one.
 
 ## Mend
 
-Not tried yet.
+- `Log.discard` is gone. A damaged segment is noted in memory (`DamagedSegments`), with exactly what it lacks (`MissingWrites`). A peer that holds that is sent the surviving blocks, and any other a snapshot. The file goes only as any other does.
+- A start raises the new log only over what the old one cannot give, and logs the rest again (`LogRefill`): the newest 16 segments, and all with unsent writes. It can be cut short anywhere.
+- A set-aside segment is deleted only when all that it names is held here, and its own writes are confirmed by a peer.
+- The whole log is read before a store is given up, or a set-aside one is deleted for room.
+
+The first form kept both logs even on a full disk, and an attacker showed that the unsent writes then never left. So where there is no room for a copy, the segments are moved: each is deleted once the store holds it and its blocks are in hand. Until they are appended, the store is their only copy.
 
 ## Test
 
-None yet but its scripts.
+`SalvageTest` (all eight cases) and `SalvagedLogTest.nothingIsDeletedBeforeAnotherDiskHoldsIt` failed with the mends taken out, as did `LogDamageTest.widerDamageIsServedRound…`. Both scripts pass, also with `--control`.
 
 ## Attack
 
@@ -27,4 +32,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A start after damage copies up to 64 MB, and all unsent writes. `salvage/` stays until a peer has those, so for good on a depot that has none. A change feed meets a damaged segment until it has aged out. With less room than one segment, the last unsent writes may still need a snapshot.

@@ -1,8 +1,8 @@
 # L4. A lost end of the log goes unnoticed
 
-Status: open
+Status: partly mended
 
-Scripts: `destroyed-log-end-gives-false-404`
+Scripts: `torn-sector-takes-the-last-commits`
 
 ## How it showed
 
@@ -12,15 +12,20 @@ Destroyed bytes that no peer had cannot be brought back, but the replica must kn
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Nothing outside the newest segment said where it ended, so a lost end looked like a commit that never finished.
 
 ## Mend
 
-Not tried yet.
+After each commit's fsync, its offsets and last tags are appended to `log/open-spans` (`OpenSpans`). A log that lacks a write named there is damaged: it is left as it is, set aside, and the replica waits for exactly those writes. `verify` reports it.
+
+**What is left.** That file is synced twice a second, and not with the commit. So if a power cut takes its end, *and* the disk destroys the sector that it was writing, the confirmed commits of the last half second in that sector still go unnoticed. Neither of the two mends has been tried:
+
+- Syncing the spans with each commit would only tell of the loss, for a second fsync on every write.
+- Starting each commit on a 4 KB boundary would prevent it. A small commit would take some forty times its room until its segment is repacked, a segment would hold only 1,000 of them, and each segment costs a head and heap. The padding could go in the commit mark, which older releases read past.
 
 ## Test
 
-None yet but its scripts.
+`LogDamageTest.aLostEndIsDamageAndIsLeftAsItIs` and `RecoveryFromDamageTest.aLostEndOfTheLogIsReportedAndMadeUpFor` failed with the check taken out. `destroyed-log-end-gives-false-404` passes, also with `--control`. `torn-sector-takes-the-last-commits` shows what is left.
 
 ## Attack
 
@@ -28,4 +33,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One more write call for each commit, of about 40 bytes and 11 for each clock in it, and two more fsyncs a second while it is logging. Not measured. A new file, which older releases ignore. A folder that is copied file by file while it runs may now pass for damaged, which it is.

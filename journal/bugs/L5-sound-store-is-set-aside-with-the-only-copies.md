@@ -1,6 +1,6 @@
 # L5. Losing `log/` loses the unsent writes in a sound store
 
-Status: open
+Status: mended
 
 Scripts: `sound-store-is-set-aside-with-the-only-copies`
 
@@ -11,15 +11,16 @@ Losing `log/` loses the unsent writes in a sound store. `sound-store-is-set-asid
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+The store's writes mean nothing without the lineage, and the only copy of that was in `log/`. Nothing could read a store once it was set aside.
 
 ## Mend
 
-Not tried yet.
+`store/lineage` is a second copy (`LineageCopy`), brought up to date before each ingest. So the store is kept, and its unsent writes go by snapshot.
+If a store is set aside all the same, `tideline salvage` reads its tables (`TableRemains`), with no need of the MANIFEST, and steps over bad blocks. One that no log accounts for is never deleted but by an operator.
 
 ## Test
 
-None yet but its scripts.
+`RecoveryFromDamageTest.theUnsentWritesInASoundStoreOutliveTheWholeLog` and `StoreFaultTest.whatOnlyAStoreThatWasSetAsideHasIsPrintedButForItsBadBlocks` failed with the mends taken out. The script passes, also with `--control`.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+The lineage is on disk twice, and read twice at a start. A flush that follows a new clock has one more fsync. What is printed from a store is a record's fields, not its writes, and may include a record whose delete had been reclaimed.

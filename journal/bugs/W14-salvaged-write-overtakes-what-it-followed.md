@@ -1,6 +1,6 @@
 # W14. A salvaged write is shown, and spreads, without one that its author had read
 
-Status: open
+Status: mended
 
 Scripts: `salvaged-write-overtakes-what-it-followed`
 
@@ -11,15 +11,15 @@ L4's mend supplies what is missing. After repeated damage the simulator also sho
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Nothing named what a gap in the newest segment had held, so salvage guessed from the writes that the later ones replace.
 
 ## Mend
 
-Not tried yet.
+`open-spans` (see L4) is the newest segment's missing next head, so the test is exact everywhere. Where it says nothing of a gap, nothing after that gap is placed. The simulator's `excuseUnrelatedPast` is gone.
 
 ## Test
 
-None yet but its scripts.
+`SalvageTest.aWriteWaitsForOneThatItsAuthorHadRead…` and `SalvagedLogTest.whatFollowsAGapInTheNewestSegmentWaits…` failed with the test taken out. The script passes, also with `--control`.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A gap of which nothing is known needs an operator, where 0b2edc2 placed the later writes by itself: `tideline salvage` prints them, and the replica says that they wait. That is so for damage to a segment that an older release wrote last, to both the segment and its spans, or to the last half second before a power cut.

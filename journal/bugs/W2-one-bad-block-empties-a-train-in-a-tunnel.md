@@ -1,6 +1,6 @@
 # W2. One bad block empties a train in a tunnel
 
-Status: open
+Status: mended
 
 Scripts: `one-bad-block-empties-a-train-in-a-tunnel`
 
@@ -11,15 +11,16 @@ All its other records give 503, the port closes for up to 3 s, and a record that
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Whatever met a bad block stopped the replica to have its store replaced, whether or not anything could refill it.
 
 ## Mend
 
-Not tried yet.
+Damage is only noted (`StoreHealth`), and fails the read, the `keep` write or the snapshot that met it. `StoreReplacement` alone gives a store up: once the log, read through, or a linked peer holds all of it. That peer must not have said that its own store is damaged (`StoreUnsound`).
+The clients' port stays open across the restart (`ClientPort`), and connections in use end with their next answer. A compaction that meets the block no longer stops flushes (see C24).
 
 ## Test
 
-None yet but its scripts.
+`StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once. `StoreReplacementTest`. The script passes, also with `--control`.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Records in the bad block give 503 until a sound peer is linked, and so do scans across it. One new message, of version 4; an older peer, or one that has yet to find its own damage, is taken to be sound. A replacement waits 3 s longer.
