@@ -14,7 +14,7 @@ The only lock was on a file, and a second process makes a new file of that name.
 
 ## Mend
 
-`DataFolder` first takes `flock` on the folder itself (`FolderLock`), which cannot be deleted without the data. The file `lock` stays, for older releases and for file systems that cannot lock a folder, such as NFS. On those, and against a second process of an older release, deleting it is still unsafe.
+`DataFolder` first takes `flock` on the folder itself (`FolderLock`), which cannot be deleted without the data. The file `lock` stays, for older releases and for file systems that cannot lock a folder, such as NFS. RocksDB's own lock is tried too before anything is changed, which finds a running process on those, or one of an older release. A *second* process of an older release can still cut the log.
 
 ## Test
 

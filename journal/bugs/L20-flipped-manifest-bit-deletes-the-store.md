@@ -16,11 +16,11 @@ RocksDB takes a length that runs past the end for a torn tail, and then deletes 
 ## Mend
 
 `ManifestCheck` verifies every record's checksum first. A bad one with a sound one after it is damage, and the store is set aside whole. Otherwise the store is opened read-only, to see which tables it no longer lists. They may be deleted only if the log has every write beyond the rest. If the log is new, and the MANIFEST's end was bad, they are moved to `salvage/`.
-The first form set the whole store aside whenever the log was empty, which an attacker showed to happen after an ordinary kill.
+The first form set the whole store aside whenever the log was empty, which an attacker showed to happen after an ordinary kill. The second missed a lost last record of a compaction, since RocksDB opens only a few tables: now every listed table must be there.
 
 ## Test
 
-`StoreDamageTest.noFlippedLengthInTheManifestCostsATable…` and `StoreFaultTest.aTableThatAKillLeftBehindIsNoDamage…` failed with their mends taken out. The script passes in both modes.
+`StoreDamageTest.noFlippedLengthInTheManifestCostsATable…` and `StoreFaultTest.aTableThatAKillLeftBehindIsNoDamage…` failed with their mends taken out, as did `StoreDamageTest.aListedTableThatIsMissing…`. The script passes in both modes.
 
 ## Attack
 

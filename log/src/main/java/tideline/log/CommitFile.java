@@ -94,6 +94,7 @@ final class CommitFile implements AutoCloseable {
             recovered.settle();
         } catch (DiskFullException _) {
             // A file system that copies on writing needs room even for this. Nothing is added until it is done.
+            file.sync();
         }
         return recovered;
     }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -159,7 +160,7 @@ public final class DataFolder implements Closeable {
     }
 
     private void claim(String name) throws IOException, StartupException {
-        if (!folderLock.tryLock(path) || lock.tryLock() == null) {
+        if (!folderLock.tryLock(path) || lock.tryLock() == null || isStoreLocked()) {
             throw inUse();
         }
         if (!Files.exists(path.resolve(FolderIdentity.FILE)) && !Files.exists(log()) && !Files.exists(store())) {
@@ -175,6 +176,15 @@ public final class DataFolder implements Closeable {
         Files.createDirectories(store());
         // Nothing in the log is durable until the folders above it are.
         force(path);
+    }
+
+    /** By an older release, which does not lock the folder, and whose file {@code lock} somebody has deleted. */
+    private boolean isStoreLocked() throws IOException {
+        try (FileChannel rocksLock = FileChannel.open(store().resolve("LOCK"), WRITE)) {
+            return rocksLock.tryLock() == null;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     /** It will hold every record, so only its owner may enter. One that the operator made is left as it is. */

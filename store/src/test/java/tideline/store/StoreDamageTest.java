@@ -139,6 +139,26 @@ class StoreDamageTest {
         }
     }
 
+    /** With a bound on open files, RocksDB opens only a few tables at the start, and would not miss the others. */
+    @Test
+    void aListedTableThatIsMissingIsDamageHoweverManyThereAre(@TempDir Path many) throws IOException {
+        try (TestReplica replica = new TestReplica("bob", many, TestReplica.ORDINARY)) {
+            for (int flush = 0; flush < 30; flush++) {
+                replica.write(List.of(put("r" + (100 + flush), "n", "1")), 1);
+                replica.store.flush();
+            }
+        }
+        List<Path> tables = FileTrees.children(many).stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .toList();
+        for (Path table : tables) {
+            // As if the lost record were a compaction's, which had put this one in its place.
+            Path output = Files.move(table, many.resolve("999999.sst"));
+            assertThrows(StoreDamagedException.class, () -> StoreInspection.requireNoTableLost(many, _ -> true));
+            Files.move(output, table);
+        }
+    }
+
     @Test
     void aTornLastRecordOfTheManifestCostsOnlyItsFlush() throws IOException {
         try (var manifest = new RandomAccessFile(files("MANIFEST").getFirst().toFile(), "rw")) {

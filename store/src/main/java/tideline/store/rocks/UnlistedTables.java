@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import tideline.base.disk.FileTrees;
+import tideline.store.api.StoreDamagedException;
 
 /**
  * The tables that RocksDB would delete on opening a store, since its list of files does not name them. They are what a
@@ -35,6 +36,10 @@ public record UnlistedTables(List<Path> files, byte[] label, boolean listWasCut)
             Set<Path> listed = db.getLiveFilesMetaData().stream()
                     .map(file -> folder.resolve(file.fileName().replace("/", "")))
                     .collect(Collectors.toSet());
+            if (!Set.copyOf(tables).containsAll(listed)) {
+                // The list has lost a compaction, whose outputs are all that is left. RocksDB opens too few to notice.
+                throw new StoreDamagedException("the store is damaged: its MANIFEST names tables that are not there");
+            }
             List<Path> unlisted =
                     tables.stream().filter(file -> !listed.contains(file)).toList();
             byte[] label = unlisted.isEmpty() ? null : db.get(RocksDatabase.LABEL_KEY);
