@@ -20,11 +20,11 @@ Both ways of mending took the store for proof that a write was safe. `Log.discar
 - A set-aside segment is deleted only when all that it names is held here, and its own writes are confirmed by a peer.
 - The whole log is read before a store is given up, or a set-aside one is deleted for room.
 
-The first form kept both logs even on a full disk, and an attacker showed that the unsent writes then never left. So where there is no room for a copy, the segments are moved: each is deleted once the store holds it and its blocks are in hand. Until they are appended, the store is their only copy.
+The first form kept both logs even on a full disk, and an attacker showed that the unsent writes then never left. So where there is no room for a copy, the segments are moved: each is deleted once the store holds it and its blocks are in hand. Until they are appended, the store is their only copy. A second attack found salvaged writes waiting for the room that salvage itself held, so deleting now goes on while they wait.
 
 ## Test
 
-`SalvageTest` (all eight cases) and `SalvagedLogTest.nothingIsDeletedBeforeAnotherDiskHoldsIt` failed with the mends taken out, as did `LogDamageTest.widerDamageIsServedRound…`. Both scripts pass, also with `--control`.
+`SalvageTest` (all nine cases) and `SalvagedLogTest.nothingIsDeletedBeforeAnotherDiskHoldsIt` failed with the mends taken out, as did `LogDamageTest.widerDamageIsServedRound…`. Both scripts pass, also with `--control`.
 
 ## Attack
 

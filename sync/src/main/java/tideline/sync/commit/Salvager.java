@@ -35,6 +35,10 @@ public final class Salvager {
     private long placedThrough;
     private long readAgainMillis;
     private boolean busy;
+
+    /** Whether blocks are on their way into the log. They may be waiting for room that only a tick can make. */
+    private boolean placing;
+
     private boolean pending;
 
     /** Blocks on the disk, if any log has been set aside. */
@@ -96,6 +100,7 @@ public final class Salvager {
         Predicate<ClockMap> isOnAnotherDisk = onAnotherDisk();
         boolean readsAgain = env.nowMillis() >= readAgainMillis;
         readAgainMillis = readsAgain ? env.nowMillis() + READ_AGAIN_MILLIS : readAgainMillis;
+        boolean wantsBlocks = !placing;
         Supplier<Offer> work = () -> {
             for (SalvagedLog log : logs) {
                 if (readsAgain) {
@@ -106,21 +111,21 @@ public final class Salvager {
                     log.deleteIfSafe(held, isOnAnotherDisk);
                 });
             }
-            return new Offer(nextBlocks(held), survey(held));
+            return new Offer(wantsBlocks ? nextBlocks(held) : List.of(), survey(held));
         };
-        env.loop().offload(Lane.UPKEEP, work, offer -> onOffer(offer, extent.end(), caughtUp));
+        env.loop().offload(Lane.UPKEEP, work, offer -> onOffer(offer, extent.end(), caughtUp, wantsBlocks));
     }
 
-    private void onOffer(Offer offer, long logEnd, boolean caughtUp) {
+    private void onOffer(Offer offer, long logEnd, boolean caughtUp, boolean wantedBlocks) {
         busy = false;
         if (!offer.survey().equals(survey)) {
-            placedThrough = survey.isHeld() ? placedThrough : logEnd;
+            placedThrough = survey.isHeld() ? placedThrough : Math.max(placedThrough, logEnd);
             survey = offer.survey();
             env.changed();
         }
         if (!offer.blocks().isEmpty()) {
             place(offer.blocks(), caughtUp);
-        } else if (pending && (caughtUp || survey.isHeld()) && applier.hasApplied(placedThrough)) {
+        } else if (wantedBlocks && pending && (caughtUp || survey.isHeld()) && applier.hasApplied(placedThrough)) {
             pending = false;
             env.report(new ReplicaEvent.Salvaged(survey.isHeld()));
             env.changed();
@@ -156,7 +161,7 @@ public final class Salvager {
     }
 
     private void place(List<Block> blocks, boolean caughtUp) {
-        busy = true;
+        placing = true;
         committer.deliver(new RemoteBatch(() -> false, blocks, false, outcome -> {
             switch (outcome) {
                 case RemoteBatch.Logged logged -> {
@@ -166,7 +171,7 @@ public final class Salvager {
                 case RemoteBatch.Rejected(String reason) ->
                     throw new IllegalStateException("a salvaged block was rejected: " + reason);
             }
-            busy = false;
+            placing = false;
             tick(caughtUp, List::of);
         }));
     }

@@ -77,7 +77,7 @@ public final class Scrubber {
     }
 
     public void tick(ReplicaState state, Peers peers) {
-        replacement.tick(peers);
+        replacement.tick(peers::allButNeighbours, peers::holdingCutoff);
         if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
             server.tick();
         }

@@ -2,8 +2,10 @@ package tideline.sync.scrub;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -37,7 +39,8 @@ final class StoreReplacement {
         this.env = env;
     }
 
-    void tick(Scrubber.Peers peers) {
+    /** @param holdingCutoff those of the linked peers that hold all which the log cannot give */
+    void tick(Supplier<List<Peer>> linked, Supplier<List<Peer>> holdingCutoff) {
         if (!(env.storeHealth().damage() instanceof StoreDamagedException damage)) {
             return;
         }
@@ -47,9 +50,9 @@ final class StoreReplacement {
             env.report(new ReplicaEvent.StoreDamaged(problem));
         }
         if (env.storeHealth().isLasting()) {
-            peers.allButNeighbours().forEach(this::tell);
+            linked.get().forEach(this::tell);
             boolean canBeRefilled = env.log().servable().oldest().isEmpty()
-                    || peers.holdingCutoff().stream().anyMatch(this::seemsSound);
+                    || holdingCutoff.get().stream().anyMatch(this::seemsSound);
             phase = switch (phase) {
                 case WAITING -> canBeRefilled ? checkLog() : phase;
                 case LOG_CHECKED -> canBeRefilled ? giveUp(problem) : Phase.WAITING;
@@ -79,7 +82,11 @@ final class StoreReplacement {
     }
 
     private Phase checkLog() {
-        env.loop().offload(Lane.UPKEEP, env.log()::checkAll, _ -> phase = Phase.LOG_CHECKED);
+        env.offloadOptional(
+                Lane.UPKEEP,
+                "scrubbing",
+                env.log()::checkAll,
+                done -> phase = done.isPresent() ? Phase.LOG_CHECKED : Phase.WAITING);
         return Phase.CHECKING_LOG;
     }
 

@@ -13,6 +13,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.SyncTuning;
 import tideline.testkit.MemoryDisk;
 
@@ -110,6 +111,29 @@ class SalvageTest extends Script {
         runUntilCaughtUp(near);
         finish();
         assertEquals(0, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
+    void writesThatWaitForRoomGetThatOfTheSegmentsWhichHaveBeenSent() {
+        readClosureAndWriteInTunnel();
+        for (int record = 0; record < 400; record++) {
+            save(train, 3);
+        }
+        train.process().store().flush();
+        train.slowDown(Lane.UPKEEP, 1_000_000);
+        for (int record = 0; record < 100; record++) {
+            save(train, 3);
+        }
+        // In a write of its own that the store has, so that those go by snapshot, and the new log has nothing to give
+        // up.
+        train.damageLog(log -> log.open(log.list().getFirst()).write(2_000, new byte[16]));
+        train.slowDown(Lane.UPKEEP, 0);
+        train.shareRoomWithSalvage(3_000);
+        train.start();
+        leaveTunnel.run();
+
+        runUntilCaughtUp(near);
+        finish();
     }
 
     @RepeatedTest(SEEDS)
