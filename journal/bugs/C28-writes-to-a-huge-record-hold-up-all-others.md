@@ -17,7 +17,8 @@ As above, from reading the source at 0b2edc2.
 `FieldBuckets` deals the record's entries to the batch's parts in one pass, so the record is no longer read for each part. The wait fell from 32 to 47 s to 12 s, on a busy machine, where the same batch with `latest` makes others wait 2.2 s.
 
 **What is left.** The script still fails. A profile shows the rest to be work for each of the batch's 1.1 million fields, on the commit lane. A part with a put or a delete still reads the whole record.
-The root is that writes are prepared on that lane. To prepare elsewhere, the commit must know that the record has not changed since. `StoreView.isWrittenOnlyBy` tells that only until the next flush, so the store would have to watch the record.
+The root is that writes are prepared on that lane. To prepare elsewhere, the commit must know that the record has not changed since. `StoredRecord.isWithin`, given the map of the view that was used, tells that in one pass.
+The lists would be made with provisional ticks and renumbered at the commit, which falls back to today's way if the record or the clock has changed. This was not tried: it alters what a write replaces, so it wants a session's testing.
 
 ## Test
 
