@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -159,6 +161,31 @@ public final class CausalContext {
                 return ordinals.length;
             }
         };
+    }
+
+    /** As {@link #clocksMissing}, for as many of the first heads as take no more clocks than this between them. */
+    public List<Clock> someClocksMissing(List<Tag> heads, int mostClocks) {
+        SortedMap<Integer, Clock> missing = new TreeMap<>();
+        for (Tag head : heads) {
+            SortedMap<Integer, Clock> ofHead = new TreeMap<>();
+            for (List<Tag> left = new ArrayList<>(List.of(head)); !left.isEmpty(); ) {
+                long clock = left.removeLast().clock();
+                int ordinal = lineage.ordinalOf(clock);
+                if (ordinal >= 0
+                        && !missing.containsKey(ordinal)
+                        && !ofHead.containsKey(ordinal)
+                        && !covers(clock, 1)) {
+                    Clock found = lineage.get(ordinal);
+                    ofHead.put(ordinal, found);
+                    left.addAll(found.parents());
+                }
+                if (missing.size() + ofHead.size() > mostClocks) {
+                    return List.copyOf(missing.values());
+                }
+            }
+            missing.putAll(ofHead);
+        }
+        return List.copyOf(missing.values());
     }
 
     Lineage lineage() {

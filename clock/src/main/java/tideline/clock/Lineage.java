@@ -69,6 +69,14 @@ public final class Lineage {
         return ordinalOf(clock) >= 0;
     }
 
+    public synchronized boolean knowsWriter(String writer) {
+        return writerNumbers.containsKey(writer);
+    }
+
+    public synchronized int writerCount() {
+        return writers.size();
+    }
+
     /** Whether it knows every head, and so all their ancestors. */
     public boolean knows(ClockMap map) {
         return map.heads().stream().allMatch(head -> knows(head.clock()));

@@ -80,7 +80,7 @@ public final class Replica {
 
     private final Environment env;
     private final Waiters waiters = new Waiters();
-    private final CatchUpPermit permit = new CatchUpPermit();
+    private final CatchUpPermit permit;
 
     private final Confirmations confirmations;
     private final Applier applier;
@@ -115,6 +115,7 @@ public final class Replica {
     private Replica(ReplicaSettings settings, Host host, Storage storage) {
         env = new Environment(settings, host, storage, this::settleSoon);
         ReplicaMetadata saved = ReplicaMetadata.load(storage.disk());
+        permit = new CatchUpPermit(env);
         var methodPolicy = new CatchUpMethodPolicy(env);
 
         confirmations = new Confirmations(
@@ -440,6 +441,16 @@ public final class Replica {
         @Override
         public boolean mayChangeDepot() {
             return confirmations.unsentWrites() <= env.tuning().liveWrites() && installation.hasNothingStaged();
+        }
+
+        @Override
+        public boolean isDiskFull() {
+            return committer.isDiskFull() || applier.foundDiskFull();
+        }
+
+        @Override
+        public boolean isInstalling() {
+            return installation.isUnderWay();
         }
 
         @Override

@@ -117,6 +117,12 @@ public final class CatchUpMethodPolicy implements SnapshotInstallation.Listener 
     }
 
     @Override
+    public void onStuck() {
+        attempts = MOST_ATTEMPTS;
+        wantedUntilMillis = Long.MIN_VALUE;
+    }
+
+    @Override
     public void onCaughtUp() {
         attempts = 0;
         awaitsAnswer = false;

@@ -1,13 +1,14 @@
 package tideline.sync.catchup;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
-import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.clock.Verdict;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
@@ -50,7 +51,14 @@ import tideline.sync.wire.Peer;
 public final class Inbound implements CatchUpPermit.Holder {
     private static final long MIN_ASK_INTERVAL_MILLIS = 100;
     private static final long SNAPSHOT_RETRY_MILLIS = 1_000;
-    private static final int CLOCKS_IN_A_MESSAGE = 10_000;
+
+    /** A stream that waits for the permit asks again this often, since what it needed it for may have come by now. */
+    private static final long PERMIT_RETRY_MILLIS = 2_000;
+
+    private static final long SLOW_SECONDS = 15;
+
+    /** More than a fleet makes while a log lasts. Without the rest, the source only counts fewer writes as held here. */
+    private static final int MOST_CLOCKS_TOLD = 10_000;
 
     /** What a stream needs from the rest of its link. */
     public interface Listener extends DeltaReceiver.Listener {
@@ -78,6 +86,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private final GroupCommitter committer;
     private final Confirmations confirmations;
     private final CatchUpPermit permit;
+    private final PermitClaim claim;
     private final UnloggedBytes unlogged;
     private final CatchUpMethodPolicy methodPolicy;
     private final Environment env;
@@ -109,6 +118,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         this.committer = committer;
         this.confirmations = confirmations;
         this.permit = permit;
+        this.claim = new PermitClaim(env, permit, this, peer);
         this.methodPolicy = methodPolicy;
         this.installation = installation;
         this.staged = installation.staged();
@@ -125,6 +135,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
         if (!wanted) {
             cancel();
+            claim.settle();
             unlogged.forget(peer);
         } else if (phase instanceof Idle(boolean needsPermit) && mayAsk(needsPermit)) {
             ask();
@@ -148,7 +159,7 @@ public final class Inbound implements CatchUpPermit.Holder {
             case Offer offer -> receiver(SnapshotReceiver.class).on(offer);
             case Chunk chunk -> receiver(SnapshotReceiver.class).on(chunk);
             case SnapshotSent _ -> receiver(SnapshotReceiver.class).onLastChunk();
-            case End _ -> close();
+            case End _ -> onEnd();
         }
     }
 
@@ -159,7 +170,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
         phase = new Idle(false);
         queued = null;
-        permit.release(this);
+        claim.release();
         wakeAt(nextAskMillis);
     }
 
@@ -178,7 +189,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         return phase instanceof Receiving(DeltaReceiver delta) && delta.hasLoggedWithin(millis);
     }
 
-    /** Whether a delta is arriving faster than this replica can log it. */
+    @Override
     public boolean isBusy() {
         return phase instanceof Receiving(DeltaReceiver delta) && delta.isBusy();
     }
@@ -188,12 +199,30 @@ public final class Inbound implements CatchUpPermit.Holder {
         return isBelowCutoff(reply) ? belowCutoffSinceMillis : null;
     }
 
+    @Override
     public boolean isTakingDelta() {
         return phase instanceof Receiving(DeltaReceiver _);
     }
 
     public boolean holdsPermit() {
         return permit.isHeldBy(this);
+    }
+
+    public boolean isRival() {
+        return claim.isRival();
+    }
+
+    @Override
+    public boolean isSlow() {
+        return phase instanceof Receiving(var receiver)
+                && !isBusy()
+                && !(receiver.etaSeconds() instanceof Long seconds && seconds <= SLOW_SECONDS)
+                && (isTakingDelta() || rate() < env.tuning().readBytes());
+    }
+
+    @Override
+    public double rate() {
+        return claim.rate();
     }
 
     /** What the source last said of its queue, if this stream is waiting in it. */
@@ -246,6 +275,14 @@ public final class Inbound implements CatchUpPermit.Holder {
         }
     }
 
+    /** A source that cannot go on with a snapshot may never be able to, so the others get the first chance at the permit. */
+    private void onEnd() {
+        if (phase instanceof Receiving(SnapshotReceiver _)) {
+            nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
+        }
+        close();
+    }
+
     private void take(Writes writes) {
         if (!receiver(DeltaReceiver.class).take(writes)) {
             peer.forgetPayload();
@@ -255,9 +292,12 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private void review(StreamReceiver receiver) {
+        claim.measure();
         if (receiver.isOver() && staged.failure() == DiscardReason.MALFORMED) {
             peer.drop("bad snapshot");
         } else if (receiver.isOver() || (holdsPermit() && installation.isUnderWay())) {
+            close();
+        } else if (receiver instanceof DeltaReceiver delta && claim.isOutrun(delta)) {
             close();
         } else if (receiver instanceof DeltaReceiver delta) {
             reviewPermit(delta);
@@ -288,7 +328,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         return mapIsSettled
                 && !isBusyWithTheLast
                 && env.nowMillis() >= nextAskMillis
-                && (!needsPermit || permit.isOpenTo(this))
+                && (!needsPermit || permit.isOpenTo(this) || env.nowMillis() >= nextAskMillis + PERMIT_RETRY_MILLIS)
                 && unlogged.mayAsk(peer);
     }
 
@@ -327,13 +367,10 @@ public final class Inbound implements CatchUpPermit.Holder {
             throw new MalformedException("an inquiry out of turn");
         }
         phase = new Asked(asked.request(), true, null);
-        List<Clock> clocks = link.heldByPeer().clocksMissing(ClockMap.of(wanted.heads()));
-        int from = 0;
-        do {
-            int to = Math.min(clocks.size(), from + CLOCKS_IN_A_MESSAGE);
-            peer.send(new Ancestry(stream, clocks.subList(from, to), to == clocks.size()));
-            from = to;
-        } while (from < clocks.size());
+        // The peer's own come first, since a replaced disk's old clocks are what it is most likely to be asking about.
+        List<Tag> heads = new ArrayList<>(env.lineage().writtenBy(peer.name(), wanted.heads()));
+        heads.addAll(wanted.heads());
+        peer.send(new Ancestry(stream, link.heldByPeer().someClocksMissing(heads, MOST_CLOCKS_TOLD), true));
     }
 
     private void consider(VerdictReply given) {
@@ -348,14 +385,17 @@ public final class Inbound implements CatchUpPermit.Holder {
                 Objects.requireNonNullElse(asked.plan(), belowCutoff ? TransferPlan.SNAPSHOT : TransferPlan.DELTA);
         boolean stages = plan != TransferPlan.DELTA;
         long obtainableElsewhere = peer.role() == Role.DEPOT ? given.verdict().missingWrites() : given.relayedWrites();
+        boolean needsPermit = stages || obtainableElsewhere > 0;
+        if (!needsPermit) {
+            claim.settle();
+        }
         if (stages && !mayStage(belowCutoff)) {
             nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
             cancel();
         } else if (belowCutoff && staged.isComplete()) {
             installation.stopWaitingForUpload();
             close();
-        } else if ((stages || obtainableElsewhere > 0)
-                && !permit.take(this, asked.request().permitRound())) {
+        } else if (needsPermit && !claim.allows(stages, asked.request().permitRound())) {
             // No cancel is sent, so the peer's lease keeps the delta possible until the permit is free.
             phase = new Idle(true);
             wakeAt(nextAskMillis);

@@ -7,7 +7,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
@@ -31,6 +33,7 @@ import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.PlanChosen;
+import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
@@ -70,6 +73,11 @@ public final class Outbound {
 
     /** Kept up only for a train, since a depot sends thousands of writers at a time. */
     private final PeerFrontier frontier;
+
+    /** The peer's last map, and the heads that its earlier ones had. A clock that is unknown here may have replaced one. */
+    private ClockMap lastMap = ClockMap.EMPTY;
+
+    private ClockMap superseded = ClockMap.EMPTY;
 
     private Phase phase = new Idle();
     private long stream;
@@ -116,6 +124,7 @@ public final class Outbound {
             case Request request -> {
                 close();
                 stream = request.stream();
+                noteNewest(request.newest());
                 frontier.peerHolds(request.newest());
                 Resume resumed = resume != null && resume.stream() == stream ? resume : null;
                 phase = new Judging(request, resumed, heldBy(request.newest()), Inquiry.NOT_MADE);
@@ -126,7 +135,7 @@ public final class Outbound {
                 if (!(phase instanceof Judging judging) || judging.inquiry() != Inquiry.WAITING) {
                     throw new MalformedException("lineage that nobody asked for");
                 }
-                ancestry.clocks().forEach(env.lineage()::add);
+                learn(ancestry.clocks());
                 phase = ancestry.last() ? judging.with(Inquiry.ANSWERED) : phase;
                 pump();
             }
@@ -147,6 +156,7 @@ public final class Outbound {
         CausalContext held = env.causalContext(newest);
         held.add(common.heads());
         held.add(common.yours());
+        held.add(superseded);
         return held;
     }
 
@@ -159,6 +169,7 @@ public final class Outbound {
     }
 
     public void notePeerHolds(ClockMap map) {
+        noteNewest(map);
         if (tracksFrontier()) {
             frontier.peerHolds(map);
         }
@@ -225,6 +236,13 @@ public final class Outbound {
                 : -1;
     }
 
+    /** Tells a train that it would wait here for ever, or that it no longer would. */
+    public void tellIfStuck(boolean isStuck) {
+        if (phase instanceof Sending && peer.canTake(Queued.class)) {
+            peer.send(new Queued(stream, isStuck ? 1 : 0, isStuck ? Queued.INDEFINITE_MILLIS : 0, isStuck));
+        }
+    }
+
     public boolean isLate() {
         return phase instanceof Sending(DeltaSender delta) && delta.isLate();
     }
@@ -245,6 +263,14 @@ public final class Outbound {
                 method,
                 missingWrites(),
                 phase instanceof Sending(var sender) ? sender.etaSeconds() : null);
+    }
+
+    private void noteNewest(ClockMap map) {
+        List<Tag> gone = lastMap.notPlainlyIn(map).heads().stream()
+                .filter(head -> env.lineage().knows(head.clock()))
+                .toList();
+        superseded = gone.isEmpty() ? superseded : superseded.join(ClockMap.of(gone), env.lineage());
+        lastMap = map;
     }
 
     private void notePeerHolds(Consumer<CausalContext> news) {
@@ -305,6 +331,15 @@ public final class Outbound {
         return atOtherDepots > env.tuning().liveWrites() ? atOtherDepots : 0;
     }
 
+    /** A clock matters only if it descends from one that is known here, and a thief could make up writers without end. */
+    private void learn(List<Clock> clocks) {
+        Lineage lineage = env.lineage();
+        clocks.stream()
+                .filter(clock -> clock.parents().stream().allMatch(parent -> lineage.knows(parent.clock())))
+                .filter(clock -> lineage.knowsWriter(clock.writer()))
+                .forEach(lineage::add);
+    }
+
     private boolean tracksFrontier() {
         return peer.role() == Role.TRAIN && env.isDepot();
     }
@@ -321,9 +356,8 @@ public final class Outbound {
             return List.of();
         }
         // A returning train has only its own writes to give, and need not learn who restarted while it was away.
-        if (writersMissing.equals(List.of(env.name()))
-                && unknownAmong(request.yours()).isEmpty()) {
-            return List.of();
+        if (writersMissing.equals(List.of(env.name()))) {
+            return unknownAmong(request.yours());
         }
         // All at once, since more may be logged here before the answer comes, and there is no second inquiry.
         return unknownAmong(request.newest().notPlainlyIn(newest));

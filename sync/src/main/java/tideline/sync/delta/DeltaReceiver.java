@@ -114,6 +114,11 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     private long movedMillis;
     private long loggedMillis = Long.MIN_VALUE;
+    /** Of the last few messages. */
+    private long recentFresh;
+
+    private long recentDuplicates;
+
     private boolean begun;
     private boolean closed;
 
@@ -193,6 +198,10 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     /** How many writes of the present gap have been logged. A live stream that falls behind begins a new gap. */
     public long loggedOfGap() {
         return loggedWrites - loggedWritesWhenLevel;
+    }
+
+    public boolean bringsMostlyDuplicates() {
+        return recentDuplicates > recentFresh;
     }
 
     public boolean isFarBehind() {
@@ -309,6 +318,8 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         LinkCounters counters = env.counters();
         long writes = Blocks.writeCount(fresh);
         loggedWrites += writes;
+        recentFresh = recentFresh / 2 + writes;
+        recentDuplicates = recentDuplicates / 2 + duplicates;
         counters.writesReceived += writes;
         counters.duplicates += duplicates;
         link.onCounted(writes, duplicates);

@@ -288,6 +288,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                                 peerWrites.takeBack();
                                 onRead(batch, end);
                             }
+                            noteRead();
                         });
     }
 

@@ -103,6 +103,7 @@ public final class Link implements Connection.Listener, Peer {
     /** When the first bytes since the last whole frame came. */
     private long frameBegunMillis = Long.MAX_VALUE;
 
+    private long receivedBytes;
     private boolean answered;
     private boolean closed;
 
@@ -284,6 +285,11 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public long receivedBytes() {
+        return receivedBytes;
+    }
+
+    @Override
     public OptionalLong linkBytesPerSecond() {
         return connection.linkBytesPerSecond();
     }
@@ -319,6 +325,7 @@ public final class Link implements Connection.Listener, Peer {
         frameBegunMillis = Math.min(frameBegunMillis, heardMillis);
         answered = true;
         env.counters().bytesReceived += count;
+        receivedBytes += count;
         if (handler != null && !closed && role() == Role.DEPOT && handler.isTakingBacklog()) {
             arrivals.onBytes(count, handler.isBusy());
         }

@@ -1,5 +1,6 @@
 package tideline.sync.snapshot;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
@@ -28,6 +29,9 @@ import tideline.sync.wire.Peer;
  * </ol>
  */
 public final class SnapshotInstallation {
+    /** After so many snapshots that reached no new key, the delta is better, which keeps all that arrives. */
+    private static final int MOST_FRUITLESS_STARTS = 2;
+
     private enum Phase {
         IDLE,
         DRAINING,
@@ -48,6 +52,9 @@ public final class SnapshotInstallation {
     public interface Listener {
         void onBegun();
 
+        /** A compacted transfer was given up, since it got nowhere. */
+        void onStuck();
+
         /** A backlog has been made up, in whatever way. */
         void onCaughtUp();
     }
@@ -60,6 +67,8 @@ public final class SnapshotInstallation {
     private final StagedTransfer staged;
     private final Listener listener;
     private Phase phase = Phase.IDLE;
+    private byte[] startedAtKey = {};
+    private int fruitlessStarts;
 
     /**
      * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
@@ -169,7 +178,14 @@ public final class SnapshotInstallation {
             uploadFirst = toUpload();
             listener.onBegun();
         }
+        byte[] key = staged.progress().nextKey();
+        fruitlessStarts = staged.snapshotId() == 0 || !Arrays.equals(key, startedAtKey) ? 0 : fruitlessStarts + 1;
+        startedAtKey = key;
         staged.add(start);
+        if (start.compacted() && fruitlessStarts >= MOST_FRUITLESS_STARTS) {
+            staged.discard();
+            listener.onStuck();
+        }
     }
 
     public void noteSource(Peer peer) {

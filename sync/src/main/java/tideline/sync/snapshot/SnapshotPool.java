@@ -2,9 +2,12 @@ package tideline.sync.snapshot;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tideline.base.disk.Disk;
@@ -43,6 +46,7 @@ public final class SnapshotPool {
 
     private static final long BETWEEN_PASSES_MILLIS = 2_000;
     private static final int MOST_KEPT_IDLE = 2;
+    private static final int MOST_PEERS_REMEMBERED = 4_096;
 
     /** A spool leaves writes half of the room that it finds, or this much. */
     private static final long MOST_KEPT_FREE_BYTES = 256 << 20;
@@ -61,6 +65,9 @@ public final class SnapshotPool {
         /** Whether the peer has some of this very snapshot. */
         boolean hasBegun(ServedSnapshot snapshot);
 
+        /** Whether the peer has part of some snapshot. */
+        boolean wasInterrupted();
+
         void begin(ServedSnapshot snapshot);
     }
 
@@ -75,6 +82,7 @@ public final class SnapshotPool {
     private final List<Taker> waiting = new ArrayList<>();
     private final Queue<Runnable> estimates = new ArrayDeque<>();
     private int deleting;
+    private final SequencedMap<String, byte[]> begunAtKey = new LinkedHashMap<>();
     private boolean starting;
     private boolean diskIsFull;
 
@@ -161,7 +169,7 @@ public final class SnapshotPool {
 
     void await(Taker taker) {
         // A prepared snapshot has chunks that an old peer cannot read.
-        if (taker.peer().canTake(KeyReached.class) && begunBy(taker).isEmpty()) {
+        if (taker.peer().canTake(KeyReached.class) && begunBy(taker).isEmpty() && !isStuckInShard(taker)) {
             choosing.add(taker);
             ClockMap base = env.store().applied().meet(taker.held());
             env.offloadRetryable(
@@ -178,6 +186,19 @@ public final class SnapshotPool {
     void leave(Taker taker) {
         choosing.remove(taker);
         waiting.remove(taker);
+    }
+
+    /**
+     * A prepared snapshot is soon forgotten, and the next starts at the last whole shard. A peer whose stays are too short
+     * for one needs a snapshot that is kept for it, and that it can resume at any chunk.
+     */
+    private boolean isStuckInShard(Taker taker) {
+        byte[] lastKey = begunAtKey.remove(taker.peer().name());
+        begunAtKey.put(taker.peer().name(), taker.fromKey());
+        if (begunAtKey.size() > MOST_PEERS_REMEMBERED) {
+            begunAtKey.pollFirstEntry();
+        }
+        return taker.wasInterrupted() && Arrays.equals(lastKey, taker.fromKey());
     }
 
     private void onChosen(Taker taker, ClockMap base, Optional<PreparedSnapshot> prepared) {

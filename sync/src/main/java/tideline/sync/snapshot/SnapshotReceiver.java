@@ -63,7 +63,7 @@ public final class SnapshotReceiver implements StreamReceiver {
                             env.store().applied(),
                             compacted),
                     continues);
-            generation = staged.generation();
+            generation = staged.isEmpty() ? generation : staged.generation();
         } else {
             MalformedException.unless(
                     staged.snapshotId() == offer.snapshotId() && staged.snapshotChunks() == offer.firstChunk(),

@@ -75,6 +75,11 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     }
 
     @Override
+    public boolean wasInterrupted() {
+        return request.snapshotId() != 0;
+    }
+
+    @Override
     public void begin(ServedSnapshot chosen) {
         if (chosen.isWhole() && !peer.canTake(ReclaimedMap.class)) {
             // The reclaimed map has moved since the verdict. The peer is told what that means when it dials again.
@@ -216,5 +221,6 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
             }
             pump();
         }
+        noteRead();
     }
 }

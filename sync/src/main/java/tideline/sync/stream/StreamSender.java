@@ -74,11 +74,6 @@ public abstract class StreamSender<T> implements BacklogSender {
         return isReading() && window.isEmpty();
     }
 
-    @Override
-    public final boolean awaitsConfirmation() {
-        return !window.hasRoom() && peer.isWritable();
-    }
-
     protected final boolean hasRoom() {
         return window.hasRoom() && peer.isWritable();
     }
@@ -95,6 +90,10 @@ public abstract class StreamSender<T> implements BacklogSender {
         } else {
             scheduler.finish(this);
         }
+    }
+
+    protected final void noteRead() {
+        scheduler.onRead();
     }
 
     protected final void noteProgress() {

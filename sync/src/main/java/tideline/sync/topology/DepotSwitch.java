@@ -36,8 +36,13 @@ final class DepotSwitch {
         this.dial = dial;
     }
 
+    /** See {@link StuckDepot}. */
+    static boolean isStuck(Session depot) {
+        return depot.inbound().queued() instanceof Queued queued && queued.startsInMillis() >= Queued.INDEFINITE_MILLIS;
+    }
+
     void lookBeyond(Session depot) {
-        if (env.nowMillis() >= stayUntilMillis && enquiries.isEmpty()) {
+        if ((env.nowMillis() >= stayUntilMillis || isStuck(depot)) && enquiries.isEmpty()) {
             waitingAt = depot;
             env.settings().peers().stream()
                     .filter(address -> !address.equals(depot.link().address()))
@@ -81,10 +86,12 @@ final class DepotSwitch {
                 .forEach(link -> link.drop("it did not say how long the wait is"));
     }
 
-    /** No wait is so long that a snapshot is better than a delta. */
+    /** No wait is so long that a snapshot is better than a delta, while the delta has anything to bring. */
     private static boolean isSooner(WaitQuoted quote, Session depot) {
         return depot.inbound().queued() instanceof Queued queued
                 && quote.waitMillis() + Queued.LEAST_GAIN_MILLIS < MOST_SHARE_OF_WAIT * queued.startsInMillis()
-                && (!quote.needsSnapshot() || depot.inbound().method() == CatchUpMethod.SNAPSHOT);
+                && (!quote.needsSnapshot()
+                        || (isStuck(depot) && depot.inbound().missingWrites() == 0)
+                        || depot.inbound().method() == CatchUpMethod.SNAPSHOT);
     }
 }

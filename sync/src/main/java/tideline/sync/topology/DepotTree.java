@@ -61,7 +61,7 @@ public final class DepotTree implements StreamTree {
             prune(sessions);
         }
         if (env.nowMillis() >= nextGraftMillis
-                && !permit.isTaken()
+                && permit.wantsAnotherSource()
                 && sessions.stream().noneMatch(DepotTree::isBeingBypassed)) {
             graft(sessions);
         }
@@ -69,7 +69,9 @@ public final class DepotTree implements StreamTree {
             // A backlog is finished from where it was begun, however the tree changes meanwhile.
             session.want(session == parent
                     || grafts.contains(session)
-                    || (session.isDepot() && session.inbound().holdsPermit()));
+                    || (session.isDepot()
+                            && (session.inbound().holdsPermit()
+                                    || session.inbound().isRival())));
         }
     }
 
@@ -127,6 +129,7 @@ public final class DepotTree implements StreamTree {
             Session chosen = candidates.getFirst().session();
             long nowMillis = env.nowMillis();
             grafts.add(chosen);
+            permit.noteAnotherSource();
             chosen.tally().noteUseful(nowMillis);
             nextGraftMillis = nowMillis + GRAFT_MILLIS;
             reviewMillis = nowMillis + REVIEW_MILLIS;

@@ -54,6 +54,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         /** How long a train that came to this depot now would queue. */
         long newcomersWaitMillis();
 
+        boolean isDiskFull();
+
+        boolean isInstalling();
+
         long unsentWrites();
     }
 
@@ -69,6 +73,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Dialler dialler;
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
+    private final StuckDepot stuck;
     private final HeartbeatSender heartbeats;
     private final LinkedSurroundings around;
     private final GapAnnouncer gapAnnouncer;
@@ -100,6 +105,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
+        stuck = new StuckDepot(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
         around = new LinkedSurroundings(env, table, dialler, fleet, fleetTracker);
         knownDepots.review(around::isRetired);
@@ -145,6 +151,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         tree.tick(table.sessions());
         table.sessions().forEach(Session::tickReclaiming);
         depotSwitch.tick();
+        stuck.tick(table.sessions(), local.isDiskFull(), local.isInstalling());
         prefixes.trim(env.nowMillis());
         if (fleetTracker != null) {
             fleetTracker.tick(table.sessions(), stateTracker.state(), local.unsentWrites());
@@ -381,7 +388,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     @Override
     public void onInvitedElsewhere(Session depot) {
-        if (!env.isDepot() && local.mayChangeDepot()) {
+        if (!env.isDepot() && (local.mayChangeDepot() || DepotSwitch.isStuck(depot))) {
             depotSwitch.lookBeyond(depot);
         }
     }
@@ -431,6 +438,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
      */
     private boolean couldServe(WaitWanted wanted) {
         return env.isDepot()
+                && !stuck.isStuck()
                 && stateTracker.state() == ReplicaState.CURRENT
                 && !stateTracker.report().cutOff()
                 && env.causalContext(env.newest()).covers(wanted.awaited());

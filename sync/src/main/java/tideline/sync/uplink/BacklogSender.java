@@ -23,9 +23,6 @@ public interface BacklogSender {
     /** Whether the peer has confirmed all that it was sent, and only this end's reading keeps it waiting. */
     boolean isLimitedBySource();
 
-    /** Whether all that it may send has left this process, and only the peer's confirmation keeps it waiting. */
-    boolean awaitsConfirmation();
-
     /** Sends more, if it may. */
     void pump();
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import tideline.sync.wire.Message.Queued;
 
 /** Measures what crosses a depot's link, period by period, and says from that how much more it has room for. */
 final class LinkMeter {
@@ -39,6 +40,15 @@ final class LinkMeter {
 
     /** From one period to the next, which halves a peak in about half a minute. */
     private static final double PEAK_KEPT = 0.99;
+
+    private record RecentRate(double bytesPerSecond, long atMillis) {
+        RecentRate then(RecentRate latest) {
+            return new RecentRate((3 * bytesPerSecond + latest.bytesPerSecond) / 4, latest.atMillis);
+        }
+    }
+
+    /** By peer, of the streams that have been urgent within the time that a peer's own measure reaches back. */
+    private final Map<String, RecentRate> urgentRates = new LinkedHashMap<>();
 
     private final LongSupplier sentBytes;
     private final long statedRate;
@@ -105,6 +115,9 @@ final class LinkMeter {
         List<ScheduledBacklog> urgent =
                 all.stream().filter(ScheduledBacklog::isUrgent).toList();
         urgentStreams = urgent.size();
+        urgentRates.values().removeIf(rate -> nowMillis - rate.atMillis() > DOUBT_MILLIS);
+        urgent.forEach(backlog -> urgentRates.merge(
+                backlog.sender.peer().name(), new RecentRate(backlog.bytesPerSecond(), nowMillis), RecentRate::then));
         double latest =
                 urgent.stream().mapToDouble(ScheduledBacklog::bytesPerSecond).sum();
         urgentBytesPerSecond = urgent.isEmpty() ? 0 : Math.max(latest, (2 * urgentBytesPerSecond + latest) / 3);
@@ -132,7 +145,16 @@ final class LinkMeter {
      * @param measured the rate that it gets, in bytes a second
      * @param wasLive whether it is a live stream that has fallen behind
      */
-    double ownRate(double measured, boolean wasLive) {
+    double ownRate(String peer, double measured, boolean wasLive) {
+        // However few the urgent streams, it may be getting no more than they leave.
+        double takenByOthers = urgentRates.entrySet().stream()
+                .filter(each -> !each.getKey().equals(peer) && each.getValue().bytesPerSecond() < FAR_BELOW * measured)
+                .mapToDouble(each -> each.getValue().bytesPerSecond())
+                .sum();
+        return Math.max(rateAmongBacklogs(measured, wasLive), measured + takenByOthers);
+    }
+
+    private double rateAmongBacklogs(double measured, boolean wasLive) {
         if (periodStartMillis < urgentCrowdUntilMillis + (wasLive ? STRAGGLING_MILLIS : 0)) {
             return Math.max(measured, peakSentRate);
         }
@@ -149,7 +171,7 @@ final class LinkMeter {
     }
 
     long millisToCarry(double bytes) {
-        return capacity() == 0 ? 0 : (long) (1000 * bytes / capacity());
+        return capacity() == 0 ? 0 : Math.min((long) (1000 * bytes / capacity()), Queued.INDEFINITE_MILLIS - 1);
     }
 
     /** Of everything, over the last few periods. */
@@ -194,7 +216,7 @@ final class LinkMeter {
         boolean isWorthMore = backlogs.typicalRate() >= BUSY_LEAST_SHARE * backlogs.uncrowdedRate();
         roomForBusyPeers = isWorthMore && BUSY_ONE_IN * busy >= steady.size() ? Math.ceilDiv(3 * steady.size(), 2) : 0;
         // While the depot cannot read fast enough, the little that arrives says nothing about its link.
-        if (total > 0 && !steady.stream().allMatch(backlog -> backlog.sender.isLimitedBySource())) {
+        if (total > 0 && !steady.stream().allMatch(ScheduledBacklog::isLimitedBySource)) {
             backlogs.add(new CapacityEstimator.Sample(total, squares / total), periodStartMillis < handoverUntilMillis);
         }
         measured.forEach(backlog -> backlog.weighAgainst(backlogs.uncrowdedRate()));

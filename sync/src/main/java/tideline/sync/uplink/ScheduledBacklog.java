@@ -15,9 +15,6 @@ final class ScheduledBacklog {
     /** From one period to the next, at least, so that a moment's stall does not let others in. */
     private static final double WEIGHT_KEPT = 0.6;
 
-    /** No more than heartbeats would weigh. */
-    private static final double STALLED_BELOW = 0.05;
-
     /** Long enough for a peer's measure of its link to rise to a new rate. */
     private static final long REMEASURING_MILLIS = 5_000;
 
@@ -25,6 +22,7 @@ final class ScheduledBacklog {
     private static final double MOST_SKEW = 0.4;
 
     final BacklogSender sender;
+    final Trial trial;
 
     /** When its peer began to catch up, which may have been on an earlier stream or link. */
     private final long sinceMillis;
@@ -33,6 +31,7 @@ final class ScheduledBacklog {
     private boolean isTail;
     private boolean ranWholePeriod;
     private boolean wasHeldBack;
+    private boolean wasLimitedBySource;
     private long countedBytes;
     private long countedMillis;
     private double bytesPerSecond;
@@ -50,14 +49,19 @@ final class ScheduledBacklog {
     private long invitedMillis = Long.MIN_VALUE;
 
     ScheduledBacklog(BacklogSender sender, long sinceMillis) {
+        this(sender, sinceMillis, new Trial(sinceMillis));
+    }
+
+    private ScheduledBacklog(BacklogSender sender, long sinceMillis, Trial trial) {
         this.sender = sender;
+        this.trial = trial;
         this.sinceMillis = sinceMillis;
         countedBytes = deliveredBytes();
     }
 
     /** The same peer's next stream, which keeps its age, and is probably no faster. */
     ScheduledBacklog continuedBy(BacklogSender next) {
-        ScheduledBacklog continued = new ScheduledBacklog(next, sinceMillis);
+        ScheduledBacklog continued = new ScheduledBacklog(next, sinceMillis, trial);
         continued.weight = weight;
         continued.steadyBytesPerSecond = steadyBytesPerSecond;
         return continued;
@@ -94,9 +98,9 @@ final class ScheduledBacklog {
         return !wasHeldBack && sender.peer().arrived().isBusy();
     }
 
-    /** Such as a train whose disk is full. It takes none of the link and none of this depot's memory. */
-    boolean isStalled() {
-        return weight < STALLED_BELOW && sender.awaitsConfirmation();
+    /** At either end of this period, since a message is on its way for a moment however slowly it was read. */
+    boolean isLimitedBySource() {
+        return wasLimitedBySource || sender.isLimitedBySource();
     }
 
     boolean isRunning() {
@@ -138,6 +142,7 @@ final class ScheduledBacklog {
 
     void beginPeriod() {
         ranWholePeriod = isRunning();
+        wasLimitedBySource = sender.isLimitedBySource();
         wasHeldBack = false;
     }
 

@@ -19,10 +19,13 @@ import tideline.sync.wire.Peer;
  *
  * <p>Heartbeats, confirmations and live streams that keep up never come here. Those that fall behind, and streams to
  * other depots, are <em>urgent</em>: they always run. A train holds nothing back, since it may upload the only copy.
+ *
+ * <p>How many fill the link is an estimate, and nobody's progress depends on it. Each backlog that waits is given a
+ * short <em>trial</em> now and then, and goes on for as long as it is clearly faster than those that were chosen.
  */
 public final class UplinkScheduler {
-    /** Each holds a message or two in memory, unless it has stalled. */
-    private static final int MOST_RUNNING = 128;
+    /** One in so many of those that wait may be on trial at a time. */
+    private static final int WAITING_TO_A_TRIAL = 4;
 
     /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
     private static final long AGE_KEPT_MILLIS = 30_000;
@@ -39,6 +42,7 @@ public final class UplinkScheduler {
     private List<ScheduledBacklog> ranked = List.of();
 
     private boolean awaitsTokens;
+    private final ReadTurns reads = new ReadTurns();
 
     public UplinkScheduler(Environment env) {
         this.env = env;
@@ -68,7 +72,12 @@ public final class UplinkScheduler {
             backlog.noteHeldBack();
             return false;
         }
-        return backlog.isRunning();
+        return backlog.isRunning() && reads.take(sender);
+    }
+
+    /** A sender has finished reading a message. */
+    public void onRead() {
+        reads.wake();
     }
 
     public boolean isQueued(BacklogSender sender) {
@@ -78,6 +87,7 @@ public final class UplinkScheduler {
     /** All of the sender's backlog, if it had one, is on its way. */
     public void finish(BacklogSender sender) {
         if (bySender.remove(sender) instanceof ScheduledBacklog backlog) {
+            reads.forget(sender);
             link.onLeft(backlog);
             backlog.leave();
             choose(ranked.stream().filter(other -> !other.equals(backlog)).toList());
@@ -97,7 +107,9 @@ public final class UplinkScheduler {
         long nowMillis = env.nowMillis();
         link.endPeriod(ranked, streams, nowMillis);
         interrupted.values().removeIf(each -> nowMillis - each.leftMillis() > AGE_KEPT_MILLIS);
+        reviewTrials(nowMillis);
         choose(ranked);
+        reads.wake();
         int waiting = 0;
         double bytesAhead = 0;
         for (ScheduledBacklog backlog : ranked) {
@@ -139,7 +151,7 @@ public final class UplinkScheduler {
         if ((hasBeenLive && own.isEmpty()) || !own.stream().allMatch(ScheduledBacklog::hasFreshRate)) {
             return OptionalDouble.empty();
         }
-        return OptionalDouble.of(link.ownRate(measured, hasBeenLive));
+        return OptionalDouble.of(link.ownRate(peer.name(), measured, hasBeenLive));
     }
 
     public ReplicaStatus.Uplink describe() {
@@ -161,18 +173,44 @@ public final class UplinkScheduler {
                 .map(Map.Entry::getValue)
                 .toList();
         double room = link.room();
-        int running = 0;
         for (ScheduledBacklog backlog : ranked) {
-            boolean fits = backlog.weight() / 2 < room && running < MOST_RUNNING;
-            if (!backlog.isRunning() && (fits || backlog.isUrgent())) {
+            boolean isChosen = backlog.weight() / 2 < room || backlog.isUrgent();
+            if (isChosen) {
+                backlog.trial.noteChosen(nowMillis);
+            }
+            boolean runs = isChosen || backlog.trial.isOn();
+            if (runs && !backlog.isRunning()) {
                 env.changed();
             }
-            backlog.run(fits || backlog.isUrgent());
-            if (!backlog.isUrgent()) {
-                room -= backlog.weight();
-                running += fits && !backlog.isStalled() ? 1 : 0;
-            }
+            backlog.run(runs);
+            room -= backlog.isUrgent() ? 0 : backlog.weight();
         }
+    }
+
+    private void reviewTrials(long nowMillis) {
+        List<ScheduledBacklog> chosen = ranked.stream()
+                .filter(backlog -> backlog.isRunning() && !backlog.isUrgent() && !backlog.trial.isOn())
+                .toList();
+        double usualRate = chosen.stream()
+                .mapToDouble(ScheduledBacklog::bytesPerSecond)
+                .average()
+                .orElse(0);
+        ranked.forEach(backlog -> backlog.trial.review(backlog.bytesPerSecond(), usualRate, nowMillis));
+        // A depot that cannot read as fast as those take it would only be slower for more.
+        if (!chosen.isEmpty() && chosen.stream().allMatch(ScheduledBacklog::isLimitedBySource)) {
+            return;
+        }
+        long waiting = ranked.stream().filter(backlog -> !backlog.isRunning()).count();
+        long unproven = ranked.stream()
+                .filter(backlog -> backlog.trial.isUnproven(nowMillis))
+                .count();
+        ranked.stream()
+                .filter(backlog -> !backlog.isRunning())
+                .map(backlog -> backlog.trial)
+                .filter(trial -> trial.dueMillis() <= nowMillis)
+                .sorted(Comparator.comparingLong(Trial::dueMillis))
+                .limit(Math.max(0, Math.ceilDiv(waiting + unproven, WAITING_TO_A_TRIAL) - unproven))
+                .forEach(trial -> trial.begin(nowMillis));
     }
 
     private boolean hasTokens() {

@@ -373,6 +373,9 @@ public sealed interface Message {
     record Queued(long stream, int place, long startsInMillis, boolean mayLookElsewhere) implements ToRequester {
         /** A move to another depot costs a handshake, and the estimates are rough. */
         public static final long LEAST_GAIN_MILLIS = 3_000;
+
+        /** The wait at a depot that cannot log anything, and longer than any queue's. */
+        public static final long INDEFINITE_MILLIS = 24 * 60 * 60_000;
     }
 
     record SnapshotSent(long stream) implements ToRequester {}

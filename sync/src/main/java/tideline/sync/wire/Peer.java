@@ -40,6 +40,9 @@ public interface Peer {
     /** When that word came. */
     long arrivedMillis();
 
+    /** From the peer, whole messages or not. */
+    long receivedBytes();
+
     /** How fast the link can bring bytes from the peer, however busy either end is. Empty while that is not known. */
     OptionalLong linkBytesPerSecond();
 

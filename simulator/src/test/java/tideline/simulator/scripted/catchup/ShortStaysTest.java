@@ -1,0 +1,46 @@
+package tideline.simulator.scripted.catchup;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.simulator.model.WriteSet;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.wire.Message;
+
+/** A train whose every stay is too short for one shard of a prepared snapshot, and whose tunnels outlast its keeping. */
+class ShortStaysTest extends Script {
+    @RepeatedTest(SEEDS)
+    void itCatchesUpAllTheSame() {
+        fleet.prepareSnapshots(true);
+        Machine depot = addDepotWithWitness();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(train);
+        for (int record = 0; record < 12; record++) {
+            save(depot, Op.PUT, Merge.LATEST, "r" + record, Field.of("v", "1"));
+        }
+        fleet.runFor(BEYOND_RETENTION);
+        fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
+        int[] chunks = {0};
+        fleet.network()
+                .eavesdrop((_, to, message) -> chunks[0] += to == train && message instanceof Message.Chunk ? 1 : 0);
+        WriteSet saved = fleet.clients().saved();
+
+        for (int stay = 1; stay <= 12 && !train.shown().containsAll(saved); stay++) {
+            exit.run();
+            chunks[0] = 0;
+            fleet.timeline().runUntil(() -> chunks[0] >= 3, 20_000);
+            exit = fleet.network().isolate(train);
+            fleet.runFor(ofSeconds(50));
+        }
+
+        assertTrue(train.shown().containsAll(saved), fleet::toString);
+        finish();
+    }
+}
