@@ -1,6 +1,6 @@
 # C10. In an old fleet, a replaced train that writes before it links never catches up
 
-Status: open
+Status: mended
 
 Scripts: `wiped-train-drowns-in-lineage`, `replaced-train-never-links-to-an-old-fleet`
 
@@ -15,11 +15,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A replica that has only its own writes to give asks only about its own clocks. And whoever is asked, by any release, tells at most 10,000 clocks, the asker's own first, in one message. The answer only spares duplicates, so a part is safe.
+Clocks of writers that the asker has never heard of are ignored, since nothing that it holds can descend from them.
 
 ## Test
 
-None yet but its scripts.
+`UnknownClocksTest.aReplacedTrain…` fails at 0b2edc2. `wiped-train-drowns-in-lineage` passes (current in 33 s).
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A source that is more than 10,000 restarts behind its peer in the middle of a link may send it writes that it has.

@@ -1,6 +1,6 @@
 # C11. A restart elsewhere stops two neighbours exchanging writes
 
-Status: open
+Status: mended
 
 Scripts: `a-restart-elsewhere-parts-two-neighbours`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+`Outbound` keeps the heads that have vanished from the maps of its link, and counts them as held.
 
 ## Test
 
-None yet but its scripts.
+`UnknownClocksTest.aRestartElsewhere…` fails at 0b2edc2. `a-restart-elsewhere-parts-two-neighbours` passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Up to one more map for each link.

@@ -1,6 +1,6 @@
 # C12. A train on a slow link between tunnels never gets another write
 
-Status: open
+Status: mended
 
 Scripts: `prepared-transfer-stuck-between-tunnels`
 
@@ -15,11 +15,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A compacted transfer that has twice begun again at the same key is thrown away, and the train goes back to its delta until it has caught up (`SnapshotInstallation.stage`). No half of a shard is kept.
+A train below the cutoff has no delta and was stuck in the same way. After four such starts its depot now makes it a snapshot that is kept for 30 minutes, and resumes at any chunk.
 
 ## Test
 
-None yet but its scripts.
+Both cases of `ShortStaysTest` fail at 0b2edc2. `prepared-transfer-stuck-between-tunnels` passes.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Three stays are still wasted, and such a train may cost its depot a scan.

@@ -1,6 +1,6 @@
 # C15. Lagging live streams cut every link
 
-Status: open
+Status: mended
 
 Scripts: `lagging-streams-cut-healthy-train`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A socket is given 32 KiB at a time (`FrameWriter`), so Netty holds no copy of a frame. Frames that are being sent come out of the share of [C1](C1-upload-storm-kills-depot.md), where a batch of the broadcast counts once, and go to files beyond it. Only 32 backlogs read at a time.
 
 ## Test
 
-None yet but its scripts.
+`LinkMemoryTest.peersThatDoNotRead…` measures direct memory; it uses classes that are new, so it was not run at 0b2edc2. `lagging-streams-cut-healthy-train` passes: no link ended, and a write took 0.4 s at worst.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+As C1. A large frame takes one write to the socket for each 32 KiB.

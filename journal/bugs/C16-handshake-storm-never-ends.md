@@ -1,6 +1,6 @@
 # C16. A storm of handshakes feeds itself
 
-Status: open
+Status: partly mended
 
 Scripts: `handshake-storm-never-ends`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+Callers' maps are answered one at a time, each behind all that the loop has to do by then (`HandshakeQueue`). No released peer takes any message while it waits, so one that has waited for seven seconds is closed, and dials again.
 
 ## Test
 
-None yet but its scripts.
+`HandshakeStormTest` fails at 0b2edc2. In `handshake-storm-never-ends` no link ends any more and clients wait 2.6 s at most, but on a crowded machine only 1,766 of the 2,340 trains were level after 100 s.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+In a storm, some trains dial more than once.

@@ -1,6 +1,6 @@
 # C3. Eight weak trains starve a healthy one at an idle depot
 
-Status: open
+Status: mended
 
 Scripts: `eight-weak-trains-starve-a-healthy-one`, `weak-trains-take-every-slot`
 
@@ -15,11 +15,14 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+The estimate still chooses who runs, but no longer decides who may. Every backlog that waits gets a trial turn (`Trial`), and keeps running while it is twice as fast as those that were chosen.
+The limit of 128 running backlogs is gone, since [C1](C1-upload-storm-kills-depot.md) and C15 bound their memory. Serving everybody at once was the simpler choice, and was turned down because the queue is what lets trains move to another depot, and what keeps load from causing compacted transfers.
+
+In passing: a depot that is slow to read is judged at both ends of a period, and a quoted wait is at most a day, so a decayed capacity can no longer make it malformed.
 
 ## Test
 
-None yet but its scripts.
+`WeakLinksTest` fails at 0b2edc2, with 8 weak trains and with 135. `eight-weak-trains-starve-a-healthy-one` passes (70 MB in 7 s), and so does `weak-trains-take-every-slot`.
 
 ## Attack
 
@@ -27,4 +30,4 @@ None yet.
 
 ## Cost
 
-None yet.
+On a link that is really full, a queue that lasts over 24 s moves towards equal shares. A healthy train can wait that long for its trial while others are ending.

@@ -1,6 +1,6 @@
 # C32. Load causes a compacted transfer
 
-Status: open
+Status: mended
 
 Scripts: `load-causes-compacted-transfer`
 
@@ -14,11 +14,11 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+What urgent streams have lately taken is added to a train's measured rate, however few they are, unless each got over four times as much as the train (`LinkMeter.ownRate`).
 
 ## Test
 
-None yet but its scripts.
+`WeakLinksTest.whatAFewFellowDepots…` fails at 0b2edc2. `load-causes-compacted-transfer` passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A train on a slow link beside other slow urgent streams may be compacted later than it could be.

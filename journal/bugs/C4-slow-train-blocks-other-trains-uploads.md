@@ -1,6 +1,6 @@
 # C4. A slow holder keeps the catch-up permit
 
-Status: open
+Status: mended
 
 Scripts: `slow-train-blocks-other-trains-uploads`, `slow-train-holds-up-others-uploads`, `slow-fellow-holds-up-a-depot`
 
@@ -15,11 +15,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A stream that waits for the permit asks again every two seconds. After five, a delta runs beside the holder, and whichever then brings mostly duplicates gives way (`PermitClaim`). A depot whose holder is slow grafts on another link.
+A snapshot takes the permit from a holder that has been slow for 15 s. It is taken back only by a source that was twice as fast, or after a time that doubles, so two slow ones cannot swap for ever. A source that ends its snapshot is not asked again for a second.
 
 ## Test
 
-None yet but its scripts.
+Two cases of `WeakLinksTest`, and `FullSourceTest`, fail at 0b2edc2. `slow-train-blocks-other-trains-uploads`, `slow-train-holds-up-others-uploads` and `slow-fellow-holds-up-a-depot` pass. No test has one snapshot take the permit from another.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Each rival that loses wastes up to a window of bytes, at most four times a second. Those count as duplicates in the status.

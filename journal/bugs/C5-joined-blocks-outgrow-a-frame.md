@@ -16,7 +16,7 @@ outgrew a frame, and `LinkFrames.encode` threw on the loop. Cutting held writes 
 
 ## Mend
 
-`Blocks.join` gives up as soon as its result is larger than what it was given, and returns the blocks as they were. That holds for streams, the live broadcast and the log's repacking.
+`Blocks.join` gives up as soon as its result is larger than what it was given, by a half or 256 KiB, and returns the blocks as they were. That holds for streams, the live broadcast and the log's repacking.
 Blocks that must be cut cannot go as they are, so `BlockPacker` takes only as many as could come to 16 MB at worst, and leaves the rest to the next message. One block alone always fits a frame.
 
 ## Test

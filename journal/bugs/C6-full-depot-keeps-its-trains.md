@@ -1,6 +1,6 @@
 # C6. A train never leaves a depot whose disk is full
 
-Status: open
+Status: mended
 
 Scripts: `full-depot-keeps-its-trains`, `train-stays-at-a-depot-that-takes-nothing`
 
@@ -14,11 +14,12 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+A depot whose disk has been full for 10 s, or whose log has taken nothing for 40 s, invites its trains to look elsewhere, with the message that its queue uses (`StuckDepot`). It quotes no wait to others' trains.
+A train that gets no better quote stays. A train of this release moves whatever it has unsent or staged; one of 0b2edc2 should move on its old conditions, which was not tried, and one of 0.1.0 cannot be told.
 
 ## Test
 
-None yet but its scripts.
+`FullDepotTest` fails at 0b2edc2, and has a train that must stay. `full-depot-keeps-its-trains` passes (10 s), and so does `train-stays-at-a-depot-that-takes-nothing`.
 
 ## Attack
 
@@ -26,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+While a depot is stuck, its trains dial their other depots every five seconds, and show a wait of 24 hours.

@@ -133,8 +133,8 @@ public final class CausalContext {
     /** How many of a map's writes are not held. For a clock that the lineage lacks, only its own ticks count. */
     public long countMissing(ClockMap map) {
         long[] count = {0};
-        ClockMap rest = skipUnheldClocks(map, writes -> count[0] += writes);
-        walkBack(rest, (_, heldTick, lastTick) -> count[0] += lastTick - heldTick, (_, _) -> {});
+        ClockMap rest = skipUnheldClocks(map, writes -> count[0] = Lineage.sum(count[0], writes));
+        walkBack(rest, (_, heldTick, lastTick) -> count[0] = Lineage.sum(count[0], lastTick - heldTick), (_, _) -> {});
         return count[0];
     }
 
@@ -163,9 +163,10 @@ public final class CausalContext {
         };
     }
 
-    /** As {@link #clocksMissing}, for as many of the first heads as take no more clocks than this between them. */
+    /** As {@link #clocksMissing}, for as many of the first heads as take no more clocks, or parents, than this between them. */
     public List<Clock> someClocksMissing(List<Tag> heads, int mostClocks) {
         SortedMap<Integer, Clock> missing = new TreeMap<>();
+        long room = mostClocks;
         for (Tag head : heads) {
             SortedMap<Integer, Clock> ofHead = new TreeMap<>();
             for (List<Tag> left = new ArrayList<>(List.of(head)); !left.isEmpty(); ) {
@@ -178,8 +179,9 @@ public final class CausalContext {
                     Clock found = lineage.get(ordinal);
                     ofHead.put(ordinal, found);
                     left.addAll(found.parents());
+                    room -= Math.max(1, found.parents().size());
                 }
-                if (missing.size() + ofHead.size() > mostClocks) {
+                if (room < 0) {
                     return List.copyOf(missing.values());
                 }
             }
@@ -220,7 +222,7 @@ public final class CausalContext {
                 writesSkipped.accept(lineage.countWrites(heads));
                 skipped.addAll(heads);
             } else if (heads.size() == 1 && deepestBelow(heads.getFirst(), held) instanceof Tag last) {
-                writesSkipped.accept(lineage.countWrites(heads) - lineage.countWrites(List.of(last)));
+                writesSkipped.accept(Math.max(1, lineage.countWrites(heads) - lineage.countWrites(List.of(last))));
                 skipped.addAll(heads);
                 reached.add(last);
             }

@@ -25,6 +25,7 @@ public final class Lineage {
     private static final Pattern TAG_TEXT = Pattern.compile("[^:]+:([0-9a-f]{16}):([1-9][0-9]{0,17})");
 
     private static final int HEAD_LONGS = 3;
+    private static final long MOST_WRITES = (1L << 62) - 1;
 
     private final ClockIndex index;
     private final PagedLongs packed;
@@ -147,7 +148,7 @@ public final class Lineage {
     synchronized long countWrites(List<Tag> heads) {
         if (heads.size() == 1) {
             Tag head = heads.getFirst();
-            return packed.get(startOf(ordinalOf(head.clock())) + 1) + head.tick();
+            return sum(packed.get(startOf(ordinalOf(head.clock())) + 1), head.tick());
         }
         // The branches of a fork share ancestors, which must count once.
         long count = 0;
@@ -155,12 +156,17 @@ public final class Lineage {
         for (List<Tag> left = new ArrayList<>(heads); !left.isEmpty(); ) {
             Tag tag = left.removeLast();
             long countedTick = counted.raise(tag.clock(), tag.tick());
-            count += Math.max(0, tag.tick() - countedTick);
+            count = sum(count, Math.max(0, tag.tick() - countedTick));
             if (countedTick == 0) {
                 left.addAll(require(tag.clock()).parents());
             }
         }
         return count;
+    }
+
+    /** Of two counts of writes. Made-up ancestors can claim more than a long holds, and a count must never go round. */
+    static long sum(long writes, long more) {
+        return Math.min(writes + more, MOST_WRITES);
     }
 
     /** Greater than the depth of any ancestor, or 0 if the clock is unknown. */

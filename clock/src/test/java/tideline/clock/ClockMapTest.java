@@ -10,6 +10,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
+import org.junit.jupiter.api.Test;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.RandomLineage.Moment;
@@ -104,5 +105,16 @@ class ClockMapTest {
         }
         assertEquals(List.of(new Tag(10_000, 2)), map.heads());
         assertEquals(2, new CausalContext(lineage, map).tickOf(1));
+    }
+
+    @Test
+    void madeUpAncestorsDoNotMakeTheCountOfMissingWritesGoRound() {
+        var lineage = new Lineage();
+        List<Tag> tip = List.of();
+        for (long clock = 1; clock <= 530_000; clock++) {
+            lineage.add(new Clock(clock, "stolen", tip));
+            tip = List.of(new Tag(clock, 1L << 44));
+        }
+        assertTrue(new CausalContext(lineage, ClockMap.EMPTY).countMissing(ClockMap.of(tip)) > 0);
     }
 }

@@ -32,6 +32,9 @@ public final class Block {
     /** Whoever bounds the bytes of the blocks that it holds thereby bounds their spare batches too. */
     private static final int MAX_SPARE_GROWTH = 24;
 
+    private static final int LEAST_BYTES_A_CLOCK = 5;
+    private static final int MOST_PARENTS = 100_000;
+
     private final byte[] bytes;
     private final BlockHeader header;
     private final int writeCount;
@@ -63,6 +66,13 @@ public final class Block {
         try (BitUnpacker unpacker = new BitUnpacker(bytes, 0, end)) {
             return new Block(bytes, BlockHeader.readFrom(unpacker), unpacker.in.position());
         }
+    }
+
+    /** As {@link #parse}, for one of many that a peer has sent at once. */
+    public static Block parseFromPeer(byte[] bytes) {
+        Block block = parse(bytes);
+        MalformedException.unless(!block.hasTooManyClocks(), "a block has more clocks than its bytes can name");
+        return block;
     }
 
     static Block encode(DecodedBlock decoded) {
@@ -116,11 +126,22 @@ public final class Block {
     }
 
     /**
+     * Whether its header takes far more memory than bytes, which only made-up clocks allow, since real ids do not pack. Such
+     * a block is neither made nor taken from a peer.
+     */
+    boolean hasTooManyClocks() {
+        return ranges().size() > bytes.length / LEAST_BYTES_A_CLOCK;
+    }
+
+    /**
      * For a block from a peer. It is no part of {@link #verify}, since a log that has such a block must stay readable.
      *
-     * @throws MalformedException if a clock's first write comes before a write that it descends from
+     * @throws MalformedException if a clock has more parents than any map has heads, or its first write comes before one of them
      */
     public void requireParentsFirst() {
+        MalformedException.unless(
+                ranges().openings().stream().allMatch(clock -> clock.parents().size() <= MOST_PARENTS),
+                "a clock has too many parents");
         if (!ranges().openings().isEmpty()) {
             decoded().tags.requireParentsFirst();
         }

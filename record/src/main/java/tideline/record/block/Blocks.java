@@ -18,6 +18,9 @@ public final class Blocks {
     /** A link can send nothing else, heartbeats included, until a block is through. */
     private static final int MAX_PACKED_BYTES = 3 << 20;
 
+    /** A few odd writes may pack a little worse together, and one block is still less work than several. */
+    private static final int MOST_GROWTH_BYTES = 256 << 10;
+
     private Blocks() {}
 
     public static long writeCount(List<Block> blocks) {
@@ -53,7 +56,7 @@ public final class Blocks {
 
     /**
      * Makes a few large blocks from many small consecutive ones, which were encoded here or have been verified. Some text
-     * packs far better apart. Such blocks come back as they are, so the result never has more bytes than they had.
+     * packs far better apart. Such blocks come back as they are, so the result is never much larger than they were.
      */
     public static List<Block> join(List<Block> blocks) {
         return repack(blocks, writeCount(blocks), _ -> 0);
@@ -82,7 +85,9 @@ public final class Blocks {
         LongFunction<Clock> openingOf = clock -> Objects.requireNonNull(openings.get(clock));
         List<Block> packed = new ArrayList<>();
         long left = wanted;
-        long mostBytes = wanted == writeCount(blocks) ? sizeBytes(blocks) : Long.MAX_VALUE;
+        long mostBytes = wanted == writeCount(blocks)
+                ? sizeBytes(blocks) + Math.min(sizeBytes(blocks) / 2, MOST_GROWTH_BYTES)
+                : Long.MAX_VALUE;
         BlockBuilder builder = new BlockBuilder(left);
         for (Block block : blocks) {
             block.ranges().openings().forEach(opening -> openings.put(opening.id(), opening));
@@ -107,7 +112,7 @@ public final class Blocks {
     /** Only packing tells how well text packs. If it packs badly, the batch is cut into smaller ones. */
     private static void pack(DecodedBlock decoded, List<Block> into) {
         Block whole = Block.encode(decoded);
-        if (whole.bytes().length <= MAX_PACKED_BYTES || decoded.size() == 1) {
+        if ((whole.bytes().length <= MAX_PACKED_BYTES && !whole.hasTooManyClocks()) || decoded.size() == 1) {
             into.add(whole);
             return;
         }

@@ -356,7 +356,10 @@ public final class Outbound {
             return List.of();
         }
         // A returning train has only its own writes to give, and need not learn who restarted while it was away.
-        if (writersMissing.equals(List.of(env.name()))) {
+        boolean onlyOwn = writersMissing.equals(List.of(env.name()));
+        if (onlyOwn
+                && (unknownAmong(request.yours()).isEmpty()
+                        || !(env.isDepot() || env.settings().hasNeighbours()))) {
             return unknownAmong(request.yours());
         }
         // All at once, since more may be logged here before the answer comes, and there is no second inquiry.

@@ -25,6 +25,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.MapGrowth;
 import tideline.sync.model.RunningClock;
 import tideline.sync.model.WriteOutcome;
+import tideline.sync.wire.Message;
 
 /**
  * Does the work of a commit: tags local edits, fits remote blocks to the end of the log, and appends both with one
@@ -220,6 +221,12 @@ final class LogWriter {
                 part.ranges().openings().forEach(env.lineage()::add);
                 fresh.add(part);
             }
+            // Blocks that are cut are packed again, perhaps far worse. The next stream will leave out what is held.
+            MalformedException.unless(
+                    held == 0
+                            || batch.origin().sender() == null
+                            || Blocks.sizeBytes(fresh) < 2L * Message.MAX_FRAME_BYTES,
+                    "it overlaps too much");
             logged.add(ranges);
         }
         return fresh;

@@ -255,7 +255,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
 
     private Checked check(List<byte[]> encoded) {
         try {
-            List<Block> blocks = encoded.stream().map(Block::parse).toList();
+            List<Block> blocks = encoded.stream().map(Block::parseFromPeer).toList();
 
             env.store().verify(blocks);
             blocks.forEach(Block::requireParentsFirst);

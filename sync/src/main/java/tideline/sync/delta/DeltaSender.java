@@ -86,6 +86,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean hasBeenLive;
 
+    /** Whether the last read found only what the peer has. That takes none of the link, so the next waits for no turn. */
+    private boolean isSkipping;
+
     /** Whether the last confirmation left the peer more than a live stream's worth behind. */
     private boolean lagging;
 
@@ -165,7 +168,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
         if (position >= end) {
             reportProgress();
-        } else if ((backlog || env.nowMillis() >= restUntilMillis) && (!isScheduled || isAdmitted())) {
+        } else if ((backlog || env.nowMillis() >= restUntilMillis) && (!isScheduled || isSkipping || isAdmitted())) {
             if ((backlog && !hasBeenLive) || !sendBroadcast()) {
                 read(end, backlog);
             }
@@ -263,6 +266,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                 && broadcast.batchFor(frontier, position) instanceof BroadcastBatch batch)) {
             return false;
         }
+        isSkipping = false;
         position = batch.next();
         peerWrites.sentThrough(Objects.requireNonNull(batch.newest()));
         if (!batch.blocks().isEmpty()) {
@@ -310,6 +314,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             case LogRead.Found(var blocks, long next) -> {
                 position = batch.isPartial() ? position : next;
                 partlySentThrough = Math.max(partlySentThrough, next);
+                isSkipping = blocks.isEmpty() && position < end;
                 if (!blocks.isEmpty()) {
                     send(blocks, batch.ownWrites());
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());

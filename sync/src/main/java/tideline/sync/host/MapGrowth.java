@@ -27,6 +27,7 @@ public final class MapGrowth {
     private final Revocations revocations;
     private final Map<String, Set<Long>> addedByName = new HashMap<>();
     private int mostHeads;
+    private int writersAtFirstOffer = Integer.MAX_VALUE;
     private long digest;
 
     public MapGrowth(Revocations revocations, ClockMap atStart) {
@@ -35,13 +36,16 @@ public final class MapGrowth {
         mostHeads = atStart.size() + SHARED_HEADS;
     }
 
+    /** A snapshot brings its writers' names into the lineage, on the heap and for good, even if it is never finished. */
+    public synchronized boolean allowsSnapshot(ClockMap newest, ClockMap offered, int writers) {
+        renewIfRevoked(newest);
+        writersAtFirstOffer = Math.min(writersAtFirstOffer, writers);
+        return offered.size() <= mostHeads + SHARED_HEADS && writers - writersAtFirstOffer <= 2 * SHARED_HEADS;
+    }
+
     /** Whether a caller's writes may take the map from one to the other. Asking again takes no more room. */
     public synchronized boolean allows(String caller, ClockMap before, ClockMap after) {
-        if (digest != revocations.digest()) {
-            digest = revocations.digest();
-            mostHeads = before.size() + SHARED_HEADS;
-            addedByName.clear();
-        }
+        renewIfRevoked(before);
         if (after.size() <= Math.max(mostHeads, before.size())) {
             return true;
         }
@@ -55,5 +59,14 @@ public final class MapGrowth {
         }
         addedByName.put(caller, added);
         return true;
+    }
+
+    private void renewIfRevoked(ClockMap newest) {
+        if (digest != revocations.digest()) {
+            digest = revocations.digest();
+            mostHeads = newest.size() + SHARED_HEADS;
+            writersAtFirstOffer = Integer.MAX_VALUE;
+            addedByName.clear();
+        }
     }
 }

@@ -19,6 +19,7 @@ import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MembershipUpdate;
 import tideline.sync.wire.Message.PrefixHeld;
 import tideline.sync.wire.Message.Refusal;
@@ -52,6 +53,9 @@ public final class Link implements Connection.Listener, Peer {
 
         /** A {@link WaitWanted} or a {@link WaitQuoted}, which take the place of the maps. */
         void onEnquiry(Link link, Message enquiry);
+
+        /** See {@link HandshakeQueue#admit}. */
+        boolean admits(Link accepted);
 
         /** Whether a link that the peer dialled may go on. */
         boolean makeRoomFor(Link accepted);
@@ -97,6 +101,7 @@ public final class Link implements Connection.Listener, Peer {
     /** Null until the link is up. */
     private @Nullable Handler handler;
 
+    private @Nullable MapAnnouncement unansweredMap;
     private @Nullable String release;
     private long heardMillis;
 
@@ -337,8 +342,40 @@ public final class Link implements Connection.Listener, Peer {
         if (closed) {
             return;
         }
+        guard(() -> {
+            // An honest caller says nothing while it waits, but the order must hold for any.
+            answerMap();
+            if (!closed) {
+                receive(resumption.decode(frame));
+            }
+        });
+    }
+
+    /** Goes on with the handshake of a caller that has waited for its turn. False if there is no longer any need. */
+    boolean answerMap() {
+        if (!(unansweredMap instanceof MapAnnouncement map) || closed) {
+            return false;
+        }
+        unansweredMap = null;
+        guard(() -> on(map));
+        return true;
+    }
+
+    private void receive(Message message) {
+        if (message instanceof MapAnnouncement map
+                && address == null
+                && hello() != null
+                && !hasProceeded()
+                && !owner.admits(this)) {
+            unansweredMap = map;
+        } else {
+            on(message);
+        }
+    }
+
+    private void guard(Runnable step) {
         try {
-            on(resumption.decode(frame));
+            step.run();
         } catch (MalformedException e) {
             String problem = "it broke the protocol: " + e.getMessage();
             if (!hasBeenUp()) {

@@ -46,6 +46,10 @@ public final class SnapshotPool {
 
     private static final long BETWEEN_PASSES_MILLIS = 2_000;
     private static final int MOST_KEPT_IDLE = 2;
+
+    /** A scan reads the whole store, so a peer gets one of its own only once bad luck is an unlikely cause. */
+    private static final int MOST_RESTARTS = 3;
+
     private static final int MOST_PEERS_REMEMBERED = 4_096;
 
     /** A spool leaves writes half of the room that it finds, or this much. */
@@ -72,6 +76,9 @@ public final class SnapshotPool {
     }
 
     private record Opened(SnapshotReader reader, Disk.File file, long freeBytes) {}
+    /** How often in a row a peer has had to begin again at one key. */
+    private record Restarts(byte[] key, int count) {}
+
 
     private final Environment env;
     private final KnownDepots depots;
@@ -82,7 +89,7 @@ public final class SnapshotPool {
     private final List<Taker> waiting = new ArrayList<>();
     private final Queue<Runnable> estimates = new ArrayDeque<>();
     private int deleting;
-    private final SequencedMap<String, byte[]> begunAtKey = new LinkedHashMap<>();
+    private final SequencedMap<String, Restarts> restarts = new LinkedHashMap<>();
     private boolean starting;
     private boolean diskIsFull;
 
@@ -193,12 +200,15 @@ public final class SnapshotPool {
      * for one needs a snapshot that is kept for it, and that it can resume at any chunk.
      */
     private boolean isStuckInShard(Taker taker) {
-        byte[] lastKey = begunAtKey.remove(taker.peer().name());
-        begunAtKey.put(taker.peer().name(), taker.fromKey());
-        if (begunAtKey.size() > MOST_PEERS_REMEMBERED) {
-            begunAtKey.pollFirstEntry();
+        Restarts last = restarts.remove(taker.peer().name());
+        int count = last != null && taker.wasInterrupted() && Arrays.equals(last.key(), taker.fromKey())
+                ? last.count() + 1
+                : 0;
+        restarts.put(taker.peer().name(), new Restarts(taker.fromKey(), count));
+        if (restarts.size() > MOST_PEERS_REMEMBERED) {
+            restarts.pollFirstEntry();
         }
-        return taker.wasInterrupted() && Arrays.equals(lastKey, taker.fromKey());
+        return count > MOST_RESTARTS;
     }
 
     private void onChosen(Taker taker, ClockMap base, Optional<PreparedSnapshot> prepared) {

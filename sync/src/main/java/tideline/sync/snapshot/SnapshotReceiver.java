@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Verdict;
 import tideline.sync.host.Environment;
+import tideline.sync.host.MapGrowth;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.EtaEstimator;
@@ -29,6 +30,7 @@ public final class SnapshotReceiver implements StreamReceiver {
     private final StagedTransfer staged;
     private final VerdictReply reply;
     private final boolean continues;
+    private final boolean isCaller;
     private final ReceiveWindow window;
     private Phase phase = Phase.AWAITING_OFFER;
     private long generation;
@@ -43,6 +45,7 @@ public final class SnapshotReceiver implements StreamReceiver {
         this.staged = installation.staged();
         this.reply = reply;
         this.continues = continues;
+        isCaller = peer.isCaller();
         generation = staged.generation();
         window = new ReceiveWindow(peer, reply.stream());
         eta = new EtaEstimator(env.nowMillis(), 0);
@@ -53,6 +56,14 @@ public final class SnapshotReceiver implements StreamReceiver {
             return;
         }
         if (offer.firstChunk() == 0) {
+            MalformedException.unless(
+                    !isCaller
+                            || env.mapGrowth()
+                                    .allowsSnapshot(
+                                            env.newest(),
+                                            offer.map(),
+                                            env.lineage().writerCount()),
+                    MapGrowth.REFUSAL);
 
             boolean compacted = reply.verdict().kind() != Verdict.Kind.BELOW_CUTOFF;
             installation.stage(

@@ -12,6 +12,7 @@ import tideline.sync.fleet.FleetTracker;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Handshake;
+import tideline.sync.link.HandshakeQueue;
 import tideline.sync.link.Link;
 import tideline.sync.link.PayloadPrefixes;
 import tideline.sync.link.Session;
@@ -74,6 +75,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
     private final StuckDepot stuck;
+    private final HandshakeQueue handshakes;
     private final HeartbeatSender heartbeats;
     private final LinkedSurroundings around;
     private final GapAnnouncer gapAnnouncer;
@@ -106,6 +108,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
         stuck = new StuckDepot(env);
+        handshakes = new HandshakeQueue(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
         around = new LinkedSurroundings(env, table, dialler, fleet, fleetTracker);
         knownDepots.review(around::isRetired);
@@ -324,6 +327,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             link.send(
                     new WaitQuoted(local.newcomersWaitMillis(), env.isBelowCutoff(env.causalContext(wanted.newest()))));
         }
+    }
+
+    @Override
+    public boolean admits(Link accepted) {
+        return handshakes.admit(accepted);
     }
 
     @Override

@@ -11,6 +11,10 @@ import tideline.sync.link.Session;
  */
 final class StuckDepot {
     private static final long PATIENCE_MILLIS = 10_000;
+
+    /** A depot that is merely short of cores must keep its trains, which would only overload the next. */
+    private static final long HUNG_MILLIS = 40_000;
+
     private static final long INVITE_EVERY_MILLIS = 5_000;
 
     private final Environment env;
@@ -32,8 +36,8 @@ final class StuckDepot {
         long nowMillis = env.nowMillis();
         roomSeenMillis = isDiskFull ? roomSeenMillis : nowMillis;
         boolean hasStalled = !isInstalling
-                && sessions.stream().anyMatch(session -> session.inbound().stalledMillis() >= PATIENCE_MILLIS)
-                && sessions.stream().noneMatch(session -> session.inbound().hasLoggedWithin(PATIENCE_MILLIS));
+                && sessions.stream().anyMatch(session -> session.inbound().stalledMillis() >= HUNG_MILLIS)
+                && sessions.stream().noneMatch(session -> session.inbound().hasLoggedWithin(HUNG_MILLIS));
         boolean wasStuck = isStuck;
         isStuck = env.isDepot() && (hasStalled || nowMillis - roomSeenMillis >= PATIENCE_MILLIS);
         if (isStuck != wasStuck || (isStuck && nowMillis - invitedMillis >= INVITE_EVERY_MILLIS)) {

@@ -74,6 +74,7 @@ final class LinkMeter {
     private double peakUncrowdedRate;
     private long handoverUntilMillis = Long.MIN_VALUE;
     private long crowdedUntilMillis = Long.MIN_VALUE;
+
     private long urgentCrowdUntilMillis = Long.MIN_VALUE;
 
     /** What the link carried while the last such crowd was filling it. */

@@ -151,6 +151,10 @@ final class ScheduledBacklog {
         wasHeldBack = true;
     }
 
+    boolean endsWithin(long millis) {
+        return (double) sender.bytesLeft() < bytesPerSecond * millis / 1000;
+    }
+
     double bytesPerSecond() {
         return bytesPerSecond;
     }

@@ -27,6 +27,12 @@ public final class UplinkScheduler {
     /** One in so many of those that wait may be on trial at a time. */
     private static final int WAITING_TO_A_TRIAL = 4;
 
+    /** While some backlog will end within this time, trials come as much later. They would only bring back equal shares. */
+    private static final long MOVING_QUEUE_MILLIS = 20_000;
+
+    /** Bytes are reported in lumps, so one period without any does not show that the queue has stopped. */
+    private static final long LUMP_MILLIS = 3_000;
+
     /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
     private static final long AGE_KEPT_MILLIS = 30_000;
 
@@ -42,6 +48,7 @@ public final class UplinkScheduler {
     private List<ScheduledBacklog> ranked = List.of();
 
     private boolean awaitsTokens;
+    private long movingUntilMillis = Long.MIN_VALUE;
     private final ReadTurns reads = new ReadTurns();
 
     public UplinkScheduler(Environment env) {
@@ -196,10 +203,14 @@ public final class UplinkScheduler {
                 .average()
                 .orElse(0);
         ranked.forEach(backlog -> backlog.trial.review(backlog.bytesPerSecond(), usualRate, nowMillis));
+        if (chosen.stream().anyMatch(backlog -> backlog.endsWithin(MOVING_QUEUE_MILLIS))) {
+            movingUntilMillis = nowMillis + LUMP_MILLIS;
+        }
         // A depot that cannot read as fast as those take it would only be slower for more.
         if (!chosen.isEmpty() && chosen.stream().allMatch(ScheduledBacklog::isLimitedBySource)) {
             return;
         }
+
         long waiting = ranked.stream().filter(backlog -> !backlog.isRunning()).count();
         long unproven = ranked.stream()
                 .filter(backlog -> backlog.trial.isUnproven(nowMillis))
@@ -207,7 +218,8 @@ public final class UplinkScheduler {
         ranked.stream()
                 .filter(backlog -> !backlog.isRunning())
                 .map(backlog -> backlog.trial)
-                .filter(trial -> trial.dueMillis() <= nowMillis)
+                .filter(trial ->
+                        trial.dueMillis() <= nowMillis - (nowMillis < movingUntilMillis ? MOVING_QUEUE_MILLIS : 0))
                 .sorted(Comparator.comparingLong(Trial::dueMillis))
                 .limit(Math.max(0, Math.ceilDiv(waiting + unproven, WAITING_TO_A_TRIAL) - unproven))
                 .forEach(trial -> trial.begin(nowMillis));

@@ -70,6 +70,12 @@ public final class Codec {
 
     private static final long MAX_COUNT = 1L << 60;
 
+    /** For all but blocks and chunks. What is decoded takes several times its bytes, and some of it is kept for long. */
+    private static final int MAX_PLAIN_BYTES = 8 << 20;
+
+    /** Twice what the longest read of the smallest blocks could come to. */
+    private static final int MOST_BLOCKS = 1 << 18;
+
     private final Maps sent = new Maps();
     private final Maps received = new Maps();
     private int version = ProtocolVersions.NEWEST;
@@ -127,7 +133,7 @@ public final class Codec {
                         .signedLong(m.sentMillis())
                         .signedLong(m.echoMillis())
                         .signedLong(m.wallMillis());
-                writeStatus(m.status(), out.varLong(m.logEnd()).varLong(m.unsentWrites()));
+                writeStatus(m.status(), out.varLong(m.logEnd()).varLong(bearable(m.unsentWrites())));
             }
             case Request m -> {
                 writeNewest(m.newest(), out.oneByte('R').varLong(m.stream()));
@@ -144,8 +150,8 @@ public final class Codec {
             case AncestryWanted m -> out.oneByte('?').varLong(m.stream()).list(m.heads(), Tag::writeTo);
             case VerdictReply m -> {
                 out.oneByte('V').varLong(m.stream()).oneByte(m.verdict().kind().ordinal());
-                out.varLong(m.verdict().missingWrites())
-                        .varLong(m.relayedWrites())
+                out.varLong(bearable(m.verdict().missingWrites()))
+                        .varLong(bearable(m.relayedWrites()))
                         .varLong(m.logEnd())
                         .bool(m.busy());
             }
@@ -214,6 +220,8 @@ public final class Codec {
 
     /** @throws MalformedException after which the link must end */
     public Message decode(byte[] frame) {
+        MalformedException.unless(
+                frame.length <= MAX_PLAIN_BYTES || "WSk".indexOf(frame[0]) >= 0, "a message is too large");
         ByteReader in = new ByteReader(frame);
         Message message = switch (in.oneByte()) {
             case 'H' -> readHello(in);
@@ -315,7 +323,7 @@ public final class Codec {
     }
 
     private static List<byte[]> readBlocks(ByteReader in) {
-        int[] lengths = new int[in.count(Long.BYTES)];
+        int[] lengths = new int[(int) in.upTo(Math.min(MOST_BLOCKS, in.remaining() / Long.BYTES))];
         for (int i = 0; i < lengths.length; i++) {
             lengths[i] = in.count(1);
         }
@@ -324,6 +332,11 @@ public final class Codec {
             blocks.add(in.raw(length));
         }
         return blocks;
+    }
+
+    /** A forged map can stand for more writes than a peer would believe, or than a long can count. */
+    private static long bearable(long writes) {
+        return writes < 0 ? MAX_COUNT : Math.min(writes, MAX_COUNT);
     }
 
     private static long count(ByteReader in) {

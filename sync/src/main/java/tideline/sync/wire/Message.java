@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -195,9 +194,7 @@ public sealed interface Message {
         }
 
         static Revoked readFrom(ByteReader in) {
-            var revoked = new Revoked(in.fixedLong(), in.list(ByteReader::sized));
-            MalformedException.unless(revoked.lists.size() <= 1_000, "too many revocation lists");
-            return revoked;
+            return new Revoked(in.fixedLong(), WireFields.readUpTo(1_000, ByteReader::sized, in));
         }
     }
 
@@ -231,14 +228,12 @@ public sealed interface Message {
         }
 
         static TreePlace readFrom(ByteReader in) {
-            var place = new TreePlace(
+            return new TreePlace(
                     in.bool() ? Clock.readWriter(in) : null,
                     in.bool() ? Upstream.readFrom(in) : null,
-                    in.list(Clock::readWriter),
+                    WireFields.readUpTo(FAN_OUT, Clock::readWriter, in),
                     in.bool(),
                     (int) in.upTo(MOST_FOLLOWERS));
-            MalformedException.unless(place.children.size() <= FAN_OUT, "too many children");
-            return place;
         }
     }
 

@@ -64,7 +64,9 @@ public record Sighting(String name, Presence presence, long heardMillis, Build b
         out.string(name).oneByte(presence.ordinal()).varLong(Math.clamp(-heardMillis, 0, MAX_AGE_MILLIS));
         out.oneByte(build.role.ordinal()).signedLong(build.instance).varLong(build.linkVersion);
         writeOptional(build.release, out);
-        out.oneByte(progress.state.ordinal()).varLong(progress.missingWrites).varLong(progress.unsentWrites);
+        out.oneByte(progress.state.ordinal())
+                .varLong(Math.max(0, progress.missingWrites))
+                .varLong(Math.max(0, progress.unsentWrites));
         writeOptional(progress.follows, out);
     }
 

@@ -57,8 +57,12 @@ public record Upstream(int backlog, boolean fetching, boolean uploading, List<St
     }
 
     static Upstream readFrom(ByteReader in) {
-        var upstream = new Upstream((int) in.upTo(NO_DEPOT), in.bool(), in.bool(), in.list(Clock::readWriter));
-        MalformedException.unless(!upstream.path.isEmpty() && upstream.path.size() <= LONGEST_PATH, "bad path");
+        var upstream = new Upstream(
+                (int) in.upTo(NO_DEPOT),
+                in.bool(),
+                in.bool(),
+                WireFields.readUpTo(LONGEST_PATH, Clock::readWriter, in));
+        MalformedException.unless(!upstream.path.isEmpty(), "bad path");
         return upstream;
     }
 }

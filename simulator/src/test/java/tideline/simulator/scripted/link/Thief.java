@@ -14,15 +14,31 @@ import tideline.sync.wire.Message;
 final class Thief implements Connection {
     private final Codec codec = new Codec();
     private final Machine victim;
+    private final String name;
+    private boolean isAnswered;
     private Listener listener;
     private Message.Hello greeting;
 
     Thief(Machine victim, Role role, long instance) {
-        this.victim = victim;
-        victim.loop().run(() -> listener = victim.replica().accept(this));
-        say(new Message.Hello(greeting.version(), "stolen", role, instance, greeting.membership()));
-        say(new Message.MapAnnouncement(ClockMap.EMPTY, false, false, false));
+        this(victim, "stolen", role, instance);
         say(new Message.CommonHeads(ClockMap.EMPTY, ClockMap.EMPTY));
+    }
+
+    /** One that has sent its map, and goes no further. */
+    static Thief unanswered(Machine victim, String name) {
+        return new Thief(victim, name, Role.TRAIN, 1);
+    }
+
+    private Thief(Machine victim, String name, Role role, long instance) {
+        this.victim = victim;
+        this.name = name;
+        victim.loop().run(() -> listener = victim.replica().accept(this));
+        say(new Message.Hello(greeting.version(), name, role, instance, greeting.membership()));
+        say(new Message.MapAnnouncement(ClockMap.EMPTY, false, false, false));
+    }
+
+    boolean isAnswered() {
+        return isAnswered;
     }
 
     void say(Message message) {
@@ -40,6 +56,7 @@ final class Thief implements Connection {
 
     @Override
     public void send(byte[]... parts) {
+        isAnswered |= parts[0][0] == 'M';
         // Each map is written as a change to the one before, so the codec must see them all.
         if ("HMR".indexOf(parts[0][0]) >= 0 && codec.decode(parts[0]) instanceof Message.Hello hello) {
             greeting = hello;
@@ -58,7 +75,7 @@ final class Thief implements Connection {
 
     @Override
     public String provenName() {
-        return "stolen";
+        return name;
     }
 
     @Override

@@ -48,7 +48,10 @@ class WeakLinksTest extends Script {
         fleet.network().separate(depots.getFirst(), other);
         fleet.runFor(ofSeconds(15));
         save(depots.getFirst(), 1);
-        runUntilCaughtUp(slow); fleet.network().separate(slow, depots.getFirst()); save(depots.getFirst(), 1); runUntilCaughtUp(fast);
+        runUntilCaughtUp(slow);
+        fleet.network().separate(slow, depots.getFirst());
+        save(depots.getFirst(), 1);
+        runUntilCaughtUp(fast);
         depots.getFirst().kill();
         saveNoise(slow, 60);
         fleet.network().setRoute(slow, other, WEAK);

@@ -47,6 +47,7 @@ final class ChunkStager {
     private long chunks;
     private long pagesTaken;
     private long highestStamp;
+    private int newWriters;
     private boolean started;
     private boolean ended;
 
@@ -141,7 +142,7 @@ final class ChunkStager {
         MalformedException.unless(started != (kind == Kind.START), "chunk is out of place");
         switch (kind) {
             case START -> start(new ByteReader(payload));
-            case CLOCKS -> new ByteReader(payload).list(Clock::readFrom).forEach(lineage::add);
+            case CLOCKS -> new ByteReader(payload).list(Clock::readFrom).forEach(this::learn);
             case RECLAIMED -> beginJoin(new ByteReader(payload));
             case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
             case PAGE_MAP -> shards.addPageMap(payload);
@@ -150,6 +151,12 @@ final class ChunkStager {
             case PART -> throw new IllegalArgumentException("a part means nothing alone");
             case END -> end();
         }
+    }
+
+    private void learn(Clock clock) {
+        newWriters += lineage.knowsWriter(clock.writer()) ? 0 : 1;
+        MalformedException.unless(newWriters <= map.size(), "more writers than its map has heads");
+        lineage.add(clock);
     }
 
     private void beginJoin(ByteReader in) {

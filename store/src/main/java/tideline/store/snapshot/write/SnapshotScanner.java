@@ -1,6 +1,7 @@
 package tideline.store.snapshot.write;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -87,8 +88,13 @@ public final class SnapshotScanner implements SnapshotReader {
         map.writeTo(start);
         out.accept(Kind.START, start.toBytes());
         List<Clock> clocks = base.clocksMissing(map);
-        for (int from = 0; from < clocks.size(); from += CLOCKS_PER_CHUNK) {
-            List<Clock> some = clocks.subList(from, Math.min(from + CLOCKS_PER_CHUNK, clocks.size()));
+        for (int next = 0; next < clocks.size(); ) {
+            List<Clock> some = new ArrayList<>();
+            // A forged clock may have any number of parents.
+            for (int room = CLOCKS_PER_CHUNK; room > 0 && next < clocks.size(); next++) {
+                some.add(clocks.get(next));
+                room -= Math.max(1, some.getLast().parents().size());
+            }
             out.accept(Kind.CLOCKS, new ByteWriter().list(some, Clock::writeTo).toBytes());
         }
     }

@@ -85,7 +85,7 @@ final class SpoolLoader {
             case SpoolEntry.KeyReached(var key) -> installer().reach(key);
             case SpoolEntry.End() -> endPass();
             case SpoolEntry.Writes(var blocks) ->
-                loadTail(blocks.stream().map(Block::parse).toList());
+                loadTail(blocks.stream().map(Block::parseFromPeer).toList());
         }
     }
 

@@ -1,0 +1,28 @@
+package tideline.simulator.scripted.link;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+
+class HandshakeStormTest extends Script {
+    @RepeatedTest(SEEDS)
+    void callersThatDialAtOnceLeaveTheLoopToOtherWorkBetweenTheirHandshakes() {
+        Machine depot = fleet.addDepot("depot-1");
+        fleet.converge();
+        List<Thief> callers = IntStream.range(0, 50)
+                .mapToObj(i -> Thief.unanswered(depot, "train-" + i))
+                .toList();
+        long answeredInARow = callers.stream().filter(Thief::isAnswered).count();
+
+        fleet.runFor(ofSeconds(2));
+
+        assertEquals(1, answeredInARow);
+        assertTrue(callers.stream().allMatch(Thief::isAnswered));
+    }
+}
