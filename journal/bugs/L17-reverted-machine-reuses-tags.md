@@ -1,8 +1,8 @@
 # L17. A machine that is reverted together with its memory reuses tags
 
-Status: mended
+Status: partly mended
 
-Scripts: `reverted-machine-reuses-tags`
+Scripts: `reverted-machine-with-its-old-time more`
 
 ## How it showed
 
@@ -19,7 +19,8 @@ As above, from reading the source at 0b2edc2.
 A replica leaves its clock when its wall clock has jumped by over two seconds against the steady one, which each commit checks first, and when a peer holds ticks that it has yet to use (`RunningClock`).
 The new id has both clocks' readings mixed into it, since a reverted machine draws the same random numbers again.
 
-A machine that is reverted, keeps its old wall time, and writes before it links, has no sign of it at all. If it has then made fewer writes than it lost, they are written again as in S1. Its tags are still used twice, which only a hash for each clock could find.
+**Still open.** A machine that is reverted, keeps its old wall time, and writes before it links, has no sign of it at all, and uses tags twice. If it has made fewer writes than it lost, they are written again as in [S1](S1-forged-snapshot-erases-unsent-writes.md), and otherwise as many are lost.
+Either way it never gets the lost writes that had those tags, and differs from its depot for good. Only a hash for each clock could find that.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --restart`
+Scripts: `forged-snapshot-erases-unsent-writes --restart`, `claim-stops-short-of-the-last-tick short`
 
 ## How it showed
 
@@ -17,16 +17,18 @@ A map is believed, whoever sends it. Once a replica holds a tag it never takes a
 ## Mend
 
 Nothing is refused, since a reverted machine ([L17](L17-reverted-machine-reuses-tags.md)) and a restored disk hear the same claims from honest peers, and a thief can call itself a depot. The writer defends itself instead.
-When a map, a block or a staged snapshot has ticks of its running clock that it has yet to use, it stops committing, writes every write that no peer had confirmed again under a new clock (`UnsentCopies`),
-and only then installs anything. Each copy does away with its original, so the fleet converges. What it saves from then on is under a clock that the thief never saw.
+When a map, a block or a staged snapshot has ticks of its running clock that it has yet to use, it leaves that clock at once, so what it saves from then on is under a clock that the thief never saw.
+It then writes the writes that no peer had confirmed again (`UnsentCopies`): once it has caught up with that peer, or after 30 s, and in any case before it installs a snapshot.
+A copy has only what still stands of its original (`WriteRemains`), and does away with it, so the fleet converges. The first version copied everything at once, and brought a deleted record back on a reverted machine.
 
-**Still open.** The writes are lost if the writer restarts between saving them and hearing the claim, or if the claim stops short of its last tick. To the writer, the first is exactly what a disk that was rolled back sees,
-and the second what a lost confirmation looks like. Copying in those cases would bring back values that have since been replaced, in honest fleets. Telling them apart takes a hash or a signature for each clock's writes.
-The same holds for forged deltas under an honest clock. A forged snapshot can also still erase records that the fleet already had, as forged deletes can.
+**Still open.** The writes are lost if, between saving them and hearing the claim, the writer restarts or its wall clock jumps, or if the claim stops short of its last tick. That holds for forged deltas too.
+The first is exactly what a disk that was rolled back sees, and copying there would bring back replaced values in honest fleets. The last differs from a lost confirmation only in that this process never sent those ticks, which a live copy of its disk may have.
+Two ways on: copy in those cases only if the same link also brings a revocation that is new, or open a new clock in each tunnel, at a cost in lineage.
+A forged snapshot can also still erase records that the fleet already had, as forged deletes can.
 
 ## Test
 
-`ForgeryTest.writesThatWereSavedInATunnelOutliveASnapshotThatClaimsTheirTags` fails at 0b2edc2. `forged-snapshot-erases-unsent-writes` passes; its mode `--restart` shows what is left.
+`ForgeryTest.writesThatWereSavedInATunnelOutliveASnapshotThatClaimsTheirTags` fails at 0b2edc2, and `WriteRemainsTest` holds copies against the merge rules. `forged-snapshot-erases-unsent-writes` passes; its mode `--restart` shows what is left, and so does `claim-stops-short-of-the-last-tick short`.
 
 ## Attack
 
@@ -34,4 +36,4 @@ None yet.
 
 ## Cost
 
-Clients wait while the copies are written. A copy has a new tag, appears in the change feed, and brings its value back if its original had arrived, unconfirmed, and been replaced.
+Clients wait while the copies are written. A copy has a new tag, and appears in the change feed. On a reverted machine that sees no jump of its wall clock and needs a snapshot, a copy can bring back a value that was replaced in the time that it lost.

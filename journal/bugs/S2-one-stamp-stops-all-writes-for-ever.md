@@ -19,7 +19,8 @@ Stamps from 3 × 2^61 on, which earlier releases refuse, are now kept for succes
 Each write raises that bound by one, so whatever is accepted can be outranked, no honest peer is refused, and no wall clock is asked. `Stamps.next` never gives an illegal stamp.
 With the mend of W13, such a stamp also stays in the records that the thief wrote to.
 
-A forged snapshot that claims 2^61 writes, under 131,072 made-up clocks, could still reach the last stamp. That would pin `latest` values in the records that it names, and stop nothing else. It was not tried.
+A forged snapshot that claims 2^61 writes, under 131,072 made-up clocks, could still reach the last stamp. That would pin `latest` values in the records that it names, and was not tried.
+Such a snapshot also made the count of missing writes overflow, which ended every link for good. Counts now stop at 2^62, and at 2^60 in messages (`ClockMapTest`, `ExtremeFieldsTest`).
 
 ## Test
 

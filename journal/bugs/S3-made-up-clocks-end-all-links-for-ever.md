@@ -15,10 +15,9 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-`MapGrowth` lets callers add 10,000 heads to a replica's map, by deltas or snapshots. After that each name may add 100, so a thief keeps no honest writer out. Peers that the operator named are not counted.
-All of it is given afresh at each revocation and each start, so that an honest caller that carries a thief's clocks gets through once the thief is revoked.
-
-Left: a thief that reaches ten or more depots within the moment that they take to tell each other could still pass 100,000 between them. That was not tried.
+`MapGrowth` lets callers add 1,000 heads a day to a replica's map, by deltas or snapshots, and always up to 3,000, or 10,000 if it was nearly empty. After that each name may add 100, so a thief keeps no honest writer out. Peers that the operator named are not counted.
+A thief can give each of 60 depots different clocks at one moment, and honest depots must then pass them on to a hub that they dial. So for an hour after a revocation the limit is 80,000, and each start gives the room afresh.
+The names of writers that a snapshot or an `Ancestry` brings into the lineage are bounded too.
 
 ## Test
 
@@ -30,4 +29,4 @@ None yet.
 
 ## Cost
 
-An empty depot with no `--peer` takes at most 10,000 writers from its callers in one run, which is four times the railway. It must be restarted for more.
+An empty depot with no `--peer` takes at most 10,000 writers from its callers in a day, which is four times the railway, and one with data 1,000 new ones. It must be restarted for more.

@@ -28,6 +28,9 @@ public final class GroupCommitter {
     /** A depot's trains send hundreds of tiny blocks a second. One stream alone sends less often, and never waits. */
     private static final long GATHER_MILLIS = 25;
 
+    /** Until an overtaken clock's unsent writes are copied, a crash would lose them. */
+    private static final long COPY_WITHIN_MILLIS = 30_000;
+
     private record Request(List<Edit> edits, Consumer<WriteOutcome> done) {}
 
     private sealed interface Attempt {}
@@ -56,6 +59,7 @@ public final class GroupCommitter {
     private boolean measuringRoom;
     private boolean wakeIsScheduled;
     private long gatherUntilMillis;
+    private long copyByMillis;
     private long roomWhenFullBytes;
     private long retryDeliveriesMillis;
 
@@ -127,7 +131,7 @@ public final class GroupCommitter {
         if (committing) {
             return;
         }
-        if (env.runningClock().isOvertaken()) {
+        if (env.runningClock().isOvertaken() || areCopiesDue()) {
             leaveClock();
             return;
         }
@@ -160,19 +164,30 @@ public final class GroupCommitter {
 
     private LogWriter.Moment now() {
         return new LogWriter.Moment(
-                env.loop().wallMillis(), env.nowMillis(), env.host().random().nextLong());
+                env.loop().wallMillis(),
+                env.nowMillis(),
+                env.fleetTime().stampMillis(),
+                env.host().random().nextLong());
     }
 
-    /** Clients' writes wait for this, since a copy must not undo a later write. */
+    private boolean areCopiesDue() {
+        return env.runningClock().awaitedBeforeCopying() instanceof ClockMap awaited
+                && (env.nowMillis() >= copyByMillis
+                        || env.causalContext(env.store().applied()).covers(awaited));
+    }
+
+    /** Nothing else is committed meanwhile, so that a copy is of what stands at that moment. */
     private void leaveClock() {
+        if (env.runningClock().isOvertaken()) {
+            env.report(new ReplicaEvent.ClockOvertaken());
+            copyByMillis = env.nowMillis() + COPY_WITHIN_MILLIS;
+        }
         committing = true;
         LogWriter.Moment now = now();
         env.loop().offload(Lane.COMMIT, () -> tryToCopy(now), attempt -> {
             if (attempt instanceof Committed(var commit)) {
                 committing = false;
-                if (commit.writes().isEmpty()) {
-                    env.report(new ReplicaEvent.ClockOvertaken());
-                }
+
                 announce(List.of(), List.of(), commit);
                 env.changed();
             } else if (attempt instanceof NoRoom(long roomBytes)) {
@@ -186,7 +201,7 @@ public final class GroupCommitter {
     private Attempt tryToCopy(LogWriter.Moment now) {
         LogWriter.Commit commit;
         try {
-            commit = logWriter.copyUnsent(now);
+            commit = logWriter.leaveOrCopy(now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         }

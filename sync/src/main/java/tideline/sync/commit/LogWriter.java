@@ -1,11 +1,12 @@
 package tideline.sync.commit;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.DiskFullException;
@@ -40,7 +41,7 @@ final class LogWriter {
             List<RemoteBatch.Outcome> outcomes) {}
 
     /** What a commit needs of the loop's clocks and chance. */
-    record Moment(long wallMillis, long steadyMillis, long chance) {
+    record Moment(long wallMillis, long steadyMillis, long stampMillis, long chance) {
         /** A reverted machine draws the same numbers again, but not at the same time. */
         long newClock() {
             return chance ^ Long.rotateLeft(wallMillis, Integer.SIZE) ^ steadyMillis;
@@ -68,7 +69,7 @@ final class LogWriter {
     /** How far the wall clock was ahead of the steady one, at the last look. */
     private long wallOffsetMillis;
 
-    private @Nullable UnsentCopies copying;
+    private final Queue<UnsentCopies> copying = new ArrayDeque<>();
 
     private long lastTick;
     private CausalContext logged;
@@ -85,7 +86,7 @@ final class LogWriter {
      * @throws RequestFault likewise
      */
     Commit commit(List<List<Edit>> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
-        long wallMillis = now.wallMillis();
+        long wallMillis = now.stampMillis();
         leaveClockIfTimeJumped(now);
         var preconditions = new Preconditions(requests);
         FittedWrites fitted;
@@ -132,31 +133,23 @@ final class LogWriter {
     }
 
     /**
-     * One step of leaving a clock that has been overtaken. Nothing else may be committed until that is over.
+     * Leaves a clock that has been overtaken, or else copies some of the unsent writes of one.
      *
      * @throws DiskFullException if nothing was logged
      */
-    Commit copyUnsent(Moment now) {
-        if (copying == null) {
-            leaveClockIfTimeJumped(now);
-        }
-        UnsentCopies copies = copying == null
-                ? new UnsentCopies(env, running.id(), running.sentTick(), lastTick, ~now.newClock())
-                : copying;
-        List<Write> writes = copies.next();
-        if (writes.isEmpty()) {
-            copying = null;
+    Commit leaveOrCopy(Moment now) {
+        leaveClockIfTimeJumped(now);
+        if (running.isOvertaken()) {
+            copying.add(new UnsentCopies(env, running.id(), running.sentTick(), lastTick, ~now.newClock()));
             leaveClock(now);
-            return new Commit(List.of(), List.of(), List.of(), List.of());
+        } else if (!(copying.peek() instanceof UnsentCopies copies)) {
+            running.noteCopied();
+        } else if (copies.next() instanceof UnsentCopies.Batch batch) {
+            return log(copies, batch, now);
+        } else {
+            copying.remove();
         }
-        copying = copies;
-        open(copies.clock());
-        // The store makes room for local writes as it prepares them.
-        env.store().prepare(List.of(), env.name(), writes.getFirst().tag(), now.wallMillis());
-        List<Block> blocks = Blocks.encode(writes, env.lineage());
-        env.log().append(blocks, env.steadyWallMillis());
-        forgetAllBut(List.of());
-        return new Commit(writes, blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
+        return new Commit(List.of(), List.of(), List.of(), List.of());
     }
 
     void raise(ClockMap installed) {
@@ -174,6 +167,19 @@ final class LogWriter {
             leaveClock(now);
         }
         wallOffsetMillis = offsetMillis;
+    }
+
+    private Commit log(UnsentCopies copies, UnsentCopies.Batch batch, Moment now) {
+        if (!batch.writes().isEmpty()) {
+            open(copies.clock());
+        }
+        // The store makes room for local writes as it prepares them.
+        env.store().prepare(List.of(), env.name(), new Tag(running.id(), 0), now.wallMillis());
+        List<Block> blocks = Blocks.encode(batch.writes(), env.lineage());
+        env.log().append(blocks, env.steadyWallMillis());
+        copies.noteLogged(batch);
+        forgetAllBut(List.of());
+        return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
     }
 
     private void leaveClock(Moment now) {
@@ -210,7 +216,7 @@ final class LogWriter {
             MalformedException.unless(logged.admits(ranges), "it would leave a hole");
             int own = ranges.indexOf(running.id());
             if (own >= 0 && ranges.lastTick(own) > lastTick) {
-                running.noteComing(env.causalContext(ClockMap.of(ranges.lastTags())));
+                running.notePeerHolds(ClockMap.of(ranges.lastTags()), true);
                 throw new MalformedException("it has writes of this replica's running clock that were not made here");
             }
             long held = logged.overlap(ranges);

@@ -32,6 +32,7 @@ public record Environment(
         LinkCounters counters,
         RunningClock runningClock,
         MapGrowth mapGrowth,
+        FleetTime fleetTime,
         StoreHealth storeHealth,
         Runnable onChange,
         long logOffsetMillis) {
@@ -42,7 +43,8 @@ public record Environment(
                 storage,
                 new LinkCounters(),
                 new RunningClock(host.random().nextLong()),
-                new MapGrowth(host.revocations(), storage.log().extent().newest()),
+                new MapGrowth(host, storage.log().extent().newest()),
+                new FleetTime(host.loop()),
                 new StoreHealth(host.loop()),
                 onChange,
                 storage.log().resumeMillis(host.loop().wallMillis())

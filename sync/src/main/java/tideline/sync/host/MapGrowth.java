@@ -13,39 +13,48 @@ import tideline.clock.Tag;
  *
  * <p>A peer that the operator named is not counted, since it has made this check itself. A caller may be a thief, or an
  * honest replica that passes on what a thief gave it. So each has a little room of its own, which a thief cannot use up,
- * and all the room is given afresh at each revocation and each start. Thread-safe.
+ * and for an hour after a revocation there is room for all that a thief can have left at 60 depots. Thread-safe.
  */
 public final class MapGrowth {
     public static final String REFUSAL =
-            "it brings more new writers than callers may, between one revocation or restart and the next";
+            "it brings more new writers than callers may in a day. A revocation or a restart makes more room";
 
-    /** Four times the fleet that this was built for, so that an empty replica can take it all from a caller. */
-    private static final int SHARED_HEADS = 10_000;
+    /** A replica with fewer heads may be about to take a whole fleet from a caller. */
+    private static final int NEARLY_EMPTY = 100;
 
+    /** Four times the fleet that this was built for. */
+    private static final int HEADS_OF_A_FLEET = 10_000;
+
+    private static final int LEAST_LIMIT = 3_000;
+    private static final int HEADS_A_DAY = 1_000;
     private static final int HEADS_FOR_A_NAME = 100;
+    private static final int LIMIT_AFTER_REVOCATION = 80_000;
+    private static final long HOUR_MILLIS = 60 * 60_000;
 
-    private final Revocations revocations;
+    private final Host host;
     private final Map<String, Set<Long>> addedByName = new HashMap<>();
     private int mostHeads;
-    private int writersAtFirstOffer = Integer.MAX_VALUE;
+    private int writersAtFirstOffer;
+    private long renewMillis;
     private long digest;
 
-    public MapGrowth(Revocations revocations, ClockMap atStart) {
-        this.revocations = revocations;
-        digest = revocations.digest();
-        mostHeads = atStart.size() + SHARED_HEADS;
+    public MapGrowth(Host host, ClockMap atStart) {
+        this.host = host;
+        digest = host.revocations().digest();
+        renew(atStart);
     }
 
     /** A snapshot brings its writers' names into the lineage, on the heap and for good, even if it is never finished. */
     public synchronized boolean allowsSnapshot(ClockMap newest, ClockMap offered, int writers) {
-        renewIfRevoked(newest);
+        review(newest);
         writersAtFirstOffer = Math.min(writersAtFirstOffer, writers);
-        return offered.size() <= mostHeads + SHARED_HEADS && writers - writersAtFirstOffer <= 2 * SHARED_HEADS;
+        return offered.size() <= Math.max(mostHeads, newest.size()) + HEADS_A_DAY
+                && writers - writersAtFirstOffer <= 2 * HEADS_OF_A_FLEET;
     }
 
     /** Whether a caller's writes may take the map from one to the other. Asking again takes no more room. */
     public synchronized boolean allows(String caller, ClockMap before, ClockMap after) {
-        renewIfRevoked(before);
+        review(before);
         if (after.size() <= Math.max(mostHeads, before.size())) {
             return true;
         }
@@ -61,12 +70,23 @@ public final class MapGrowth {
         return true;
     }
 
-    private void renewIfRevoked(ClockMap newest) {
-        if (digest != revocations.digest()) {
-            digest = revocations.digest();
-            mostHeads = newest.size() + SHARED_HEADS;
-            writersAtFirstOffer = Integer.MAX_VALUE;
-            addedByName.clear();
+    /** Called now and then besides, so that the hour starts with the revocation, and not with a thief's next try. */
+    public synchronized void review(ClockMap newest) {
+        if (digest != host.revocations().digest()) {
+            digest = host.revocations().digest();
+            renew(newest);
+            mostHeads = Math.max(mostHeads, LIMIT_AFTER_REVOCATION);
+            renewMillis = host.loop().nowMillis() + HOUR_MILLIS;
+        } else if (host.loop().nowMillis() >= renewMillis) {
+            renew(newest);
         }
+    }
+
+    private void renew(ClockMap newest) {
+        mostHeads =
+                newest.size() < NEARLY_EMPTY ? HEADS_OF_A_FLEET : Math.max(LEAST_LIMIT, newest.size() + HEADS_A_DAY);
+        writersAtFirstOffer = Integer.MAX_VALUE;
+        addedByName.clear();
+        renewMillis = host.loop().nowMillis() + 24 * HOUR_MILLIS;
     }
 }

@@ -265,8 +265,15 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             }
             case Heartbeat heartbeat -> {
                 boolean streams = wanted || heartbeat.status().wantsStream();
+                boolean isFirst = heard.heartbeat() == null;
+                long dueMillis = dueMillis();
                 heard.on(heartbeat, streams || isOwnDepot());
-                owner.reconsider();
+                // Reconsidering visits every link, which a depot cannot do for each heartbeat of thousands of trains.
+                if (isFirst || isDepot() || !env.isDepot() || dueMillis() < dueMillis) {
+                    owner.reconsider();
+                } else {
+                    env.changed();
+                }
             }
             case GapNews news -> on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
@@ -436,6 +443,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         }
         boolean bringsFleetsWrites = isDepot() ? isStreaming() : link.isNeighbour() && wanted;
         return inbound.missingWrites() + (bringsFleetsWrites ? applier.unappliedWrites() : 0);
+    }
+
+    private long dueMillis() {
+        return heard.dueMillis(isJudgedAsStreaming(), heardMillis());
     }
 
     private boolean isOwnDepot() {

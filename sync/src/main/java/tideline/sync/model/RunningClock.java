@@ -1,5 +1,6 @@
 package tideline.sync.model;
 
+import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 
@@ -13,6 +14,11 @@ public final class RunningClock {
     private long usedTick;
     private long sentTick;
     private boolean overtaken;
+
+    /** What the peer that last overtook a clock held. Null unless the unsent writes of that clock have yet to be copied. */
+    private @Nullable ClockMap claimed;
+
+    private boolean isCopyingUrgent;
 
     public RunningClock(long id) {
         this.id = id;
@@ -31,12 +37,33 @@ public final class RunningClock {
     public synchronized void notePeerHolds(ClockMap map, boolean isNeighbour) {
         long tick = map.headTick(id);
         overtaken |= tick > usedTick;
+        claimed = tick > usedTick ? map : claimed;
         sentTick = overtaken || isNeighbour ? sentTick : Math.max(sentTick, tick);
     }
 
-    /** These writes are about to be taken from a peer. */
-    public synchronized void noteComing(CausalContext writes) {
-        overtaken |= writes.covers(id, usedTick + 1);
+    /** A snapshot may erase the unsent writes, so any copying must come first. Returns whether it is free to go in. */
+    public synchronized boolean allowsInstalling(ClockMap map, CausalContext writes) {
+        if (writes.covers(id, usedTick + 1)) {
+            overtaken = true;
+            claimed = map;
+        }
+        isCopyingUrgent = claimed != null;
+        return claimed == null;
+    }
+
+    /**
+     * On a reverted machine the unsent writes may have been sent after all, and replaced. So they are copied only once
+     * this replica has what the peer held. Null if no copies are owed.
+     */
+    public synchronized @Nullable ClockMap awaitedBeforeCopying() {
+        return isCopyingUrgent ? ClockMap.EMPTY : claimed;
+    }
+
+    public synchronized void noteCopied() {
+        if (!overtaken) {
+            claimed = null;
+            isCopyingUrgent = false;
+        }
     }
 
     public synchronized boolean isOvertaken() {

@@ -213,8 +213,8 @@ public final class SnapshotInstallation {
         if (!staged.isComplete()) {
             return false;
         }
-        env.runningClock().noteComing(env.causalContext(staged.map()));
-        return !env.runningClock().isOvertaken() && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
+        return env.runningClock().allowsInstalling(staged.map(), env.causalContext(staged.map()))
+                && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
     }
 
     private Phase drain() {

@@ -200,7 +200,7 @@ public final class PeerAnnouncements {
     }
 
     /** When this peer stops the replica from being current, unless more arrives. */
-    long dueMillis(boolean streaming, long heardMillis) {
+    public long dueMillis(boolean streaming, long heardMillis) {
         if (heartbeat == null || (streaming && isBehind()) || sharesLag()) {
             return Long.MIN_VALUE;
         }

@@ -76,4 +76,20 @@ class WrongWallClockTest extends Script {
         train.jumpWallClock(-TEN_YEARS_MILLIS);
         finish();
     }
+
+    @RepeatedTest(SEEDS)
+    void aTrainWhoseWallClockIsMinutesSlowStillOutranksAnOlderReading() {
+        Machine slow = fleet.addTrain("slow", "depot-1");
+        slow.jumpWallClock(-120_000);
+        save(depot, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        finish();
+        fleet.network().isolate(train);
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "100"));
+        fleet.runFor(ofSeconds(5));
+        save(slow, Op.PUT, Merge.LATEST, "wear", Field.of("um", "900"));
+
+        finish();
+
+        assertEquals(List.of(Field.of("um", "900")), read(depot, "wear").body());
+    }
 }

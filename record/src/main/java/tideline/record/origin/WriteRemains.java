@@ -1,0 +1,91 @@
+package tideline.record.origin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Replaced;
+import tideline.record.Write;
+import tideline.record.entry.EntrySlice;
+import tideline.record.entry.RecordVersion;
+
+/**
+ * What is left of one write in its record.
+ *
+ * @param left null if nothing of what it set is
+ * @param record all the versions that are left there
+ */
+public record WriteRemains(Write write, @Nullable RecordVersion left, List<RecordVersion> record) {
+    public static WriteRemains of(Write write, List<RecordVersion> record) {
+        return new WriteRemains(
+                write,
+                record.stream()
+                        .filter(version -> version.tag().equals(write.tag()))
+                        .findFirst()
+                        .orElse(null),
+                record);
+    }
+
+    /**
+     * A write that brings all this to a replica which lacks the original, and does away with the original at one that
+     * has it. Null if it would bring nothing.
+     *
+     * @param tag of a clock with a higher id than the original's
+     * @param sentTick later writes of the original's clock are copied too
+     */
+    public @Nullable Write copy(Tag tag, long sentTick) {
+        if (left == null && write.replaces().isEmpty()) {
+            return null;
+        }
+        Map<EntrySlice, Boolean> hasValue = left == null ? Map.of() : cellsOf(left);
+        boolean isKeep = write.merge() == Merge.KEEP;
+        List<Field> fields = new ArrayList<>();
+        for (Field field : write.fields()) {
+            Boolean stands = hasValue.get(EntrySlice.of(field.name()));
+            if (Boolean.TRUE.equals(stands)) {
+                fields.add(field);
+            } else if (stands != null && !isKeep && write.op() == Op.PATCH) {
+                fields.add(Field.tombstone(field.name()));
+            }
+        }
+        List<Replaced> replaces = new ArrayList<>(write.replaces());
+        if (hasValue.containsKey(EntrySlice.NONE) && !hasSentValue(sentTick)) {
+            replaces.add(new Replaced(write.tag(), List.of(), true));
+        } else if (isKeep && !fields.isEmpty()) {
+            replaces.add(
+                    new Replaced(write.tag(), fields.stream().map(Field::name).toList(), false));
+        }
+        // Any write but a delete says that its record exists, and a latest delete hides all that is older.
+        boolean isWhole = !isKeep && write.op() != Op.PATCH;
+        if (hasValue.containsValue(true)) {
+            return new Write(
+                    tag, write.stamp(), isWhole ? Op.PUT : Op.PATCH, write.merge(), write.key(), fields, replaces);
+        } else if (isWhole
+                || record.stream().noneMatch(version -> cellsOf(version).containsValue(true))) {
+            return new Write(tag, write.stamp(), Op.DELETE, write.merge(), write.key(), List.of(), replaces);
+        }
+        return new Write(tag, write.stamp(), Op.PATCH, write.merge(), write.key(), fields, replaces);
+    }
+
+    /** A claim that the record exists can be removed only with all the earlier values of its clock. */
+    private boolean hasSentValue(long sentTick) {
+        return record.stream()
+                .anyMatch(version -> version.clock() == write.tag().clock() && version.tick() <= sentTick);
+    }
+
+    /** Whether each name has a value, or only hides older ones. */
+    private static Map<EntrySlice, Boolean> cellsOf(RecordVersion version) {
+        List<EntrySlice> names = version.names().parts();
+        List<EntrySlice> values = version.values().parts();
+        Map<EntrySlice, Boolean> cells = new HashMap<>();
+        for (int i = 0; i < names.size(); i++) {
+            cells.put(names.get(i), !values.get(i).isNone());
+        }
+        return cells;
+    }
+}

@@ -1,0 +1,79 @@
+package tideline.record.origin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import tideline.clock.Clock;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.merge.RecordState;
+
+class WriteRemainsTest {
+    private static final Key KEY = new Key("notes", "a");
+    private static final long ORIGINAL = 1;
+    private static final long OTHER = 2;
+    private static final long COPY = 3;
+
+    /** The other writer has seen every original, and may have replaced some. */
+    @Property(tries = 3_000)
+    void aReplicaThatIsGivenOnlyTheCopiesShowsTheSameValuesAsTheirWriterDidBefore(@ForAll long seed) {
+        var random = new Random(seed);
+        var lineage = new Lineage();
+        List.of(ORIGINAL, OTHER).forEach(clock -> lineage.add(new Clock(clock, "w" + clock, List.of())));
+        int sent = random.nextInt(3);
+        int made = sent + 1 + random.nextInt(4);
+        RecordState atWriter = RecordState.EMPTY;
+        RecordState atPeer = RecordState.EMPTY;
+        List<Write> unsent = new ArrayList<>();
+        for (int n = 1, all = made + random.nextInt(3); n <= all; n++) {
+            RecordState held = atWriter;
+            Tag tag = n <= made ? new Tag(ORIGINAL, n) : new Tag(OTHER, n - made);
+            Write write = new WritePreparer(lineage, "w" + tag.clock(), _ -> held)
+                    .prepare(List.of(anyEdit(random, n)), tag, n, 0)
+                    .getFirst();
+            atWriter = atWriter.merge(RecordState.of(write));
+            if (n <= sent || n > made) {
+                atPeer = atPeer.merge(RecordState.of(write));
+            } else {
+                unsent.add(write);
+            }
+        }
+        RecordState before = atWriter;
+
+        for (int i = 0; i < unsent.size(); i++) {
+            if (WriteRemains.of(unsent.get(i), before.survivors()).copy(new Tag(COPY, i + 1), sent)
+                    instanceof Write copy) {
+                atWriter = atWriter.merge(RecordState.of(copy));
+                atPeer = atPeer.merge(RecordState.of(copy));
+            }
+        }
+
+        assertEquals(atWriter.visible(KEY), atPeer.visible(KEY));
+        assertEquals(bodyOf(before), bodyOf(atWriter));
+    }
+
+    private static List<Field> bodyOf(RecordState state) {
+        return state.visible(KEY) instanceof Merged record ? record.body() : null;
+    }
+
+    private static Edit anyEdit(Random random, int n) {
+        Op op = Op.values()[random.nextInt(3)];
+        List<Field> fields = Stream.of("a", "b")
+                .filter(_ -> op != Op.DELETE && random.nextBoolean())
+                .map(name -> op == Op.PATCH && random.nextInt(3) == 0 ? Field.tombstone(name) : Field.of(name, "" + n))
+                .toList();
+        return new Edit(op, random.nextBoolean() ? Merge.KEEP : Merge.LATEST, KEY, fields, List.of());
+    }
+}
