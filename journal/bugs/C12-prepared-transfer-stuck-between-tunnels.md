@@ -15,7 +15,7 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-A compacted transfer that has twice begun again at the same key is thrown away, and the train goes back to its delta until it has caught up (`SnapshotInstallation.stage`). No half of a shard is kept.
+A compacted transfer that has twice begun again at the same key, over a minute or more, is thrown away, and the train goes back to its delta until it has caught up (`SnapshotInstallation.stage`). No half of a shard is kept.
 A train below the cutoff has no delta and was stuck in the same way. After four such starts its depot now makes it a snapshot that is kept for 30 minutes, and resumes at any chunk.
 
 ## Test

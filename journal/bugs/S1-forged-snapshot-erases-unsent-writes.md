@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --restart`, `claim-stops-short-of-the-last-tick short`
+Scripts: `forged-snapshot-erases-unsent-writes --restart`
 
 ## How it showed
 
@@ -19,16 +19,16 @@ A map is believed, whoever sends it. Once a replica holds a tag it never takes a
 Nothing is refused, since a reverted machine ([L17](L17-reverted-machine-reuses-tags.md)) and a restored disk hear the same claims from honest peers, and a thief can call itself a depot. The writer defends itself instead.
 When a map, a block or a staged snapshot has ticks of its running clock that it has yet to use, it leaves that clock at once, so what it saves from then on is under a clock that the thief never saw.
 It then writes the writes that no peer had confirmed again (`UnsentCopies`): once it has caught up with that peer, or after 30 s, and in any case before it installs a snapshot.
+In a fleet that has revoked somebody, ticks that it has used but never sent count the same. Elsewhere they may have come from a live copy of its disk.
 A copy has only what still stands of its original (`WriteRemains`), and does away with it, so the fleet converges. The first version copied everything at once, and brought a deleted record back on a reverted machine.
 
-**Still open.** The writes are lost if, between saving them and hearing the claim, the writer restarts or its wall clock jumps, or if the claim stops short of its last tick. That holds for forged deltas too.
-The first is exactly what a disk that was rolled back sees, and copying there would bring back replaced values in honest fleets. The last differs from a lost confirmation only in that this process never sent those ticks, which a live copy of its disk may have.
-Two ways on: copy in those cases only if the same link also brings a revocation that is new, or open a new clock in each tunnel, at a cost in lineage.
+**Still open.** The writes are lost if the writer restarts, or its wall clock jumps, between saving them and hearing the claim. That is exactly what a disk that was rolled back sees, and copying there would bring back replaced values in honest fleets.
+Opening a new clock in each tunnel would close it, at many times the lineage. Also, forged deltas under tags that the writer has used itself never reach it, so it differs from the fleet in the records that those name.
 A forged snapshot can also still erase records that the fleet already had, as forged deletes can.
 
 ## Test
 
-`ForgeryTest.writesThatWereSavedInATunnelOutliveASnapshotThatClaimsTheirTags` fails at 0b2edc2, and `WriteRemainsTest` holds copies against the merge rules. `forged-snapshot-erases-unsent-writes` passes; its mode `--restart` shows what is left, and so does `claim-stops-short-of-the-last-tick short`.
+`ForgeryTest.writesThatWereSavedInATunnelOutliveASnapshotThatClaimsTheirTags` fails at 0b2edc2, and `WriteRemainsTest` holds copies against the merge rules. `forged-snapshot-erases-unsent-writes` passes; its mode `--restart` shows what is left. `RunningClockTest` covers claims that stop short.
 
 ## Attack
 

@@ -364,6 +364,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                 env.nowMillis(),
                 new Sent(position, writes, ownWrites));
         reportedThrough = position;
+        env.runningClock().noteHandedOut(ownWrites);
         env.counters().writesSent += writes;
         peer.send(new Writes(stream(), position, backlog, bytes));
     }

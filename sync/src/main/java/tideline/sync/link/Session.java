@@ -277,7 +277,13 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             }
             case GapNews news -> on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
-            case Revoked revoked -> revocations.on(revoked);
+            case Revoked revoked -> {
+                if (revoked.digest() != 0) {
+                    env.runningClock().noteRevocation();
+                    env.changed();
+                }
+                revocations.on(revoked);
+            }
             case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
                 throw new MalformedException("a second handshake");
             case MembershipUpdate _, RunsRelease _, Arrived _, PrefixHeld _, Continuation _ ->

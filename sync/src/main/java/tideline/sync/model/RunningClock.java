@@ -13,6 +13,14 @@ public final class RunningClock {
     private long id;
     private long usedTick;
     private long sentTick;
+
+    /** The last that this process has put in any stream. */
+    private long handedOutTick;
+
+    /** A peer's map with ticks that were used here, but never handed out. */
+    private @Nullable ClockMap doubted;
+
+    private boolean isAnyRevoked;
     private boolean overtaken;
 
     /** What the peer that last overtook a clock held. Null unless the unsent writes of that clock have yet to be copied. */
@@ -38,7 +46,22 @@ public final class RunningClock {
         long tick = map.headTick(id);
         overtaken |= tick > usedTick;
         claimed = tick > usedTick ? map : claimed;
-        sentTick = overtaken || isNeighbour ? sentTick : Math.max(sentTick, tick);
+        doubted = tick > handedOutTick ? map : tick > 0 ? null : doubted;
+        sentTick = overtaken || doubted != null || isNeighbour ? sentTick : Math.max(sentTick, tick);
+        reviewDoubt();
+    }
+
+    public synchronized void noteHandedOut(ClockMap writes) {
+        handedOutTick = Math.max(handedOutTick, writes.headTick(id));
+    }
+
+    /**
+     * Ticks that were never handed out are forged, or came from a copy of this disk that was made while it ran. That is
+     * harmless, so they are taken for forged only in a fleet that has revoked somebody.
+     */
+    public synchronized void noteRevocation() {
+        isAnyRevoked = true;
+        reviewDoubt();
     }
 
     /** A snapshot may erase the unsent writes, so any copying must come first. Returns whether it is free to go in. */
@@ -79,6 +102,15 @@ public final class RunningClock {
         id = newId;
         usedTick = 0;
         sentTick = 0;
+        handedOutTick = 0;
+        doubted = null;
         overtaken = false;
+    }
+
+    private void reviewDoubt() {
+        if (doubted != null && isAnyRevoked) {
+            overtaken = true;
+            claimed = doubted;
+        }
     }
 }

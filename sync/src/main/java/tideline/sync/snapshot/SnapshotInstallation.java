@@ -32,6 +32,9 @@ public final class SnapshotInstallation {
     /** After so many snapshots that reached no new key, the delta is better, which keeps all that arrives. */
     private static final int MOST_FRUITLESS_STARTS = 2;
 
+    /** But not within so long, since a train among neighbours may leave its depot and come back every few seconds. */
+    private static final long FRUITLESS_MILLIS = 60_000;
+
     private enum Phase {
         IDLE,
         DRAINING,
@@ -69,6 +72,7 @@ public final class SnapshotInstallation {
     private Phase phase = Phase.IDLE;
     private byte[] startedAtKey = {};
     private int fruitlessStarts;
+    private long reachedKeyMillis;
 
     /**
      * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
@@ -181,8 +185,11 @@ public final class SnapshotInstallation {
         byte[] key = staged.progress().nextKey();
         fruitlessStarts = staged.snapshotId() == 0 || !Arrays.equals(key, startedAtKey) ? 0 : fruitlessStarts + 1;
         startedAtKey = key;
+        reachedKeyMillis = fruitlessStarts == 0 ? env.nowMillis() : reachedKeyMillis;
         staged.add(start);
-        if (start.compacted() && fruitlessStarts >= MOST_FRUITLESS_STARTS) {
+        if (start.compacted()
+                && fruitlessStarts >= MOST_FRUITLESS_STARTS
+                && env.nowMillis() - reachedKeyMillis >= FRUITLESS_MILLIS) {
             staged.discard();
             listener.onStuck();
         }

@@ -87,6 +87,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
             return;
         }
         phase = new Serving(chosen, Step.READY);
+        env.runningClock().noteHandedOut(chosen.scope().map());
         chosen.retain(peer.canTake(KeyReached.class));
         leasedFrom = firstNeededAfter(chosen);
         noteProgress();
