@@ -15,7 +15,7 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-The estimate still chooses who runs, but no longer decides who may. Every backlog that waits gets a trial turn (`Trial`), and keeps running while it is twice as fast as those that were chosen.
+The estimate still chooses who runs, but no longer decides who may. Every backlog that waits gets a trial turn (`TrialTurn`), and keeps running while it is twice as fast as those that were chosen.
 The limit of 128 running backlogs is gone, since [C1](C1-upload-storm-kills-depot.md) and C15 bound their memory. Serving everybody at once was the simpler choice, and was turned down because the queue is what lets trains move to another depot, and what keeps load from causing compacted transfers.
 
 In passing: a depot that is slow to read is judged at both ends of a period, and a quoted wait is at most a day, so a decayed capacity can no longer make it malformed.

@@ -15,7 +15,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 A depot whose disk has been full for 10 s, or whose log has taken nothing for 40 s, invites its trains to look elsewhere, with the message that its queue uses (`StuckDepot`). It quotes no wait to others' trains.
-A train that gets no better quote stays. A train of this release moves whatever it has unsent or staged; one of 0b2edc2 should move on its old conditions, which was not tried, and one of 0.1.0 cannot be told.
+A train that gets no better quote stays. A train of this release moves whatever it has unsent or staged; one of 0b2edc2 moves on its old conditions, and one of 0.1.0 cannot be told.
 
 ## Test
 

@@ -17,7 +17,7 @@ As above, from reading the source at 0b2edc2.
 
 While the store's highest stamp is over a minute ahead of the wall clock, a write reads its record and outranks only that (`StampChooser`). Otherwise nothing changes.
 What a `latest` write hides stays in its record for good, so the record is enough. A record that cannot be read gets the highest stamp, as before, so `latest` still saves.
-To a replica whose own clock is slow, every honest stamp seems far ahead, and the first version made its writes lose to older ones. So one that is over 30 s behind its depot, or for a depot behind most of its links, stamps with their time (`FleetTime`).
+To a replica whose own clock is slow, every honest stamp seems far ahead, and the first version made its writes lose to older ones. So one that is over 30 s behind its depot, or for a depot behind most of its links, stamps with their time, as far as a stamp that it has been sent bears that out (`FleetTime`).
 A process that has written to 65,536 records that are far ahead goes back to the old rule, since its own wall clock is then probably what is wrong.
 
 ## Test
@@ -32,4 +32,4 @@ None yet.
 
 Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and every `keep` write reads it twice. That was not measured.
 A write no longer outranks far-ahead writes to *other* records. A replica whose wall clock is far behind, and that has not linked since it started, stamps with its own time.
-A depot whose wall clock is ahead takes its trains' stamps with it, until they hear that it has been put right.
+A depot that writes while its wall clock is ahead takes its trains' stamps with it, until they hear that it has been put right.

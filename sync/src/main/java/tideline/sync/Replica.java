@@ -181,9 +181,10 @@ public final class Replica {
 
     private void handOver(long sinceMillis, Consumer<Boolean> then) {
         links.dismissTrains();
+        boolean owesCopies = env.runningClock().hurry();
         long waitedMillis = env.nowMillis() - sinceMillis;
         boolean isDone = handover.handedOverAgoMillis() instanceof Long agoMillis && agoMillis <= waitedMillis;
-        if (isDone || waitedMillis >= HANDOVER_MILLIS || !links.canHandOver()) {
+        if (isDone || waitedMillis >= HANDOVER_MILLIS || !(owesCopies || links.canHandOver())) {
             then.accept(isDone && !salvager.holdsWaitingWrites());
         } else {
             env.loop().schedule(HANDOVER_POLL_MILLIS, () -> handOver(sinceMillis, then));

@@ -26,6 +26,9 @@ public final class Confirmations {
     /** On a depot, the parts of that: what each peer is known to have confirmed, and the rest, which may be anybody's. */
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
 
+    /** Counting these would let the log drop writes that peers only seem to hold. See {@link RunningClock}. */
+    private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
+
     private ClockMap unattributed;
 
     private ClockMap doubted;
@@ -78,6 +81,10 @@ public final class Confirmations {
         if (own.isEmpty()) {
             return;
         }
+        if (env.runningClock().doubtsConfirmations()) {
+            withheld.merge(peer, own, (before, more) -> before.join(more, env.lineage()));
+            return;
+        }
         if (peer.isNeighbour()) {
             onNeighbours = onNeighbours.join(own, env.lineage());
         } else {
@@ -87,6 +94,14 @@ public final class Confirmations {
         env.changed();
     }
 
+    /** Counts what was withheld, once the writes whose tags may be forged have been copied. */
+    void reviewWithheld() {
+        if (!withheld.isEmpty() && !env.runningClock().doubtsConfirmations()) {
+            withheld.forEach(this::confirm);
+            withheld.clear();
+        }
+    }
+
     /** The peer holds all this. */
     public void confirm(Peer peer, CausalContext held) {
         confirm(peer, written.meet(held));
@@ -94,6 +109,7 @@ public final class Confirmations {
 
     /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
     public void keepOnly(CausalContext held) {
+        withheld.replaceAll((_, own) -> own.meet(held));
         if (!held.covers(confirmed)) {
             doubted = env.settings().hasNeighbours() ? doubted.join(confirmed, env.lineage()) : doubted;
             reopen(confirmed.meet(held));
@@ -104,6 +120,7 @@ public final class Confirmations {
 
     /** Likewise for a train. Most trains come back lacking something, so only what this one may have confirmed is in doubt. */
     public void keepOnly(String train, CausalContext held) {
+        withheld.replaceAll((peer, own) -> peer.name().equals(train) ? own.meet(held) : own);
         ClockMap before = byPeer.getOrDefault(train, ClockMap.EMPTY);
         if (!held.covers(before) || !held.covers(unattributed)) {
             byPeer.remove(train);

@@ -128,6 +128,7 @@ public final class GroupCommitter {
     }
 
     public void commitNext() {
+        confirmations.reviewWithheld();
         if (committing) {
             return;
         }
@@ -166,7 +167,7 @@ public final class GroupCommitter {
         return new LogWriter.Moment(
                 env.loop().wallMillis(),
                 env.nowMillis(),
-                env.fleetTime().stampMillis(),
+                env.fleetTime().stampMillis(env.counters().highestStampReceived),
                 env.host().random().nextLong());
     }
 

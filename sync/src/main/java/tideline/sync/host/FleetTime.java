@@ -2,6 +2,7 @@ package tideline.sync.host;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.Stamps;
 
 /**
  * The time that writes are stamped with. That is this replica's wall clock, unless its peers agree that it is far behind.
@@ -28,7 +29,10 @@ public final class FleetTime {
         }
     }
 
-    public long stampMillis() {
-        return offsetMillis == null ? loop.wallMillis() : Math.max(loop.wallMillis(), loop.nowMillis() + offsetMillis);
+    /** @param highestStamp of the writes that have come. It is the peers that may be wrong, so their word alone moves nothing. */
+    public long stampMillis(long highestStamp) {
+        return offsetMillis == null
+                ? loop.wallMillis()
+                : Math.max(loop.wallMillis(), Math.min(loop.nowMillis() + offsetMillis, Stamps.millis(highestStamp)));
     }
 }

@@ -102,6 +102,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final WriteTally tally = new WriteTally();
     private final @Nullable OutdatedPeer outdatedPeer;
 
+    private boolean hasHeardOfRevocations;
+
     /** Whether this end wants the streams. */
     private boolean wanted;
 
@@ -278,10 +280,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             case GapNews news -> on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
             case Revoked revoked -> {
-                if (revoked.digest() != 0) {
-                    env.runningClock().noteRevocation();
-                    env.changed();
-                }
+                hasHeardOfRevocations = true;
+                env.runningClock().noteRevocations(revoked.digest() != 0);
                 revocations.on(revoked);
             }
             case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
@@ -461,6 +461,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     private void notePeerHolds(MapAnnouncement announcement) {
         env.runningClock().notePeerHolds(announcement.newest(), link.isNeighbour());
+        if (hasHeardOfRevocations || !link.canTake(Revoked.class)) {
+            env.runningClock().noteRevocations(false);
+        }
         outbound.notePeerHolds(announcement.newest());
         CausalContext held = heldByPeer();
         confirmations.confirm(link, held);

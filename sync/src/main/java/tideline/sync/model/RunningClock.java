@@ -21,6 +21,10 @@ public final class RunningClock {
     private @Nullable ClockMap doubted;
 
     private boolean isAnyRevoked;
+
+    /** Whether a peer has said if anybody is revoked, since those ticks were first doubted. */
+    private boolean hasHeardOfRevocations;
+
     private boolean overtaken;
 
     /** What the peer that last overtook a clock held. Null unless the unsent writes of that clock have yet to be copied. */
@@ -46,6 +50,7 @@ public final class RunningClock {
         long tick = map.headTick(id);
         overtaken |= tick > usedTick;
         claimed = tick > usedTick ? map : claimed;
+        hasHeardOfRevocations &= doubted != null;
         doubted = tick > handedOutTick ? map : tick > 0 ? null : doubted;
         sentTick = overtaken || doubted != null || isNeighbour ? sentTick : Math.max(sentTick, tick);
         reviewDoubt();
@@ -59,9 +64,21 @@ public final class RunningClock {
      * Ticks that were never handed out are forged, or came from a copy of this disk that was made while it ran. That is
      * harmless, so they are taken for forged only in a fleet that has revoked somebody.
      */
-    public synchronized void noteRevocation() {
-        isAnyRevoked = true;
+    public synchronized void noteRevocations(boolean areAny) {
+        isAnyRevoked |= areAny;
+        hasHeardOfRevocations = true;
         reviewDoubt();
+    }
+
+    /** Whether a peer may say that it holds this replica's writes, and hold only their tags. */
+    public synchronized boolean doubtsConfirmations() {
+        return claimed != null || (doubted != null && !hasHeardOfRevocations);
+    }
+
+    /** The replica is about to stop, so any copying can wait no longer. Returns whether there is any. */
+    public synchronized boolean hurry() {
+        isCopyingUrgent = claimed != null;
+        return isCopyingUrgent;
     }
 
     /** A snapshot may erase the unsent writes, so any copying must come first. Returns whether it is free to go in. */

@@ -79,7 +79,6 @@ public final class SnapshotPool {
     /** How often in a row a peer has had to begin again at one key. */
     private record Restarts(byte[] key, int count) {}
 
-
     private final Environment env;
     private final KnownDepots depots;
     private final SharedWithFellows shared;

@@ -39,6 +39,10 @@ public final class Handover {
 
     /** All that it held this long ago is on a peer's disk. Null if that is not known of any moment at which it was asked. */
     public @Nullable Long handedOverAgoMillis() {
+        if (env.runningClock().doubtsConfirmations()) {
+            moments.clear();
+            return null;
+        }
         if (moments.size() == MOST_MOMENTS) {
             moments.removeLast();
         }

@@ -22,7 +22,7 @@ final class ScheduledBacklog {
     private static final double MOST_SKEW = 0.4;
 
     final BacklogSender sender;
-    final Trial trial;
+    final TrialTurn trial;
 
     /** When its peer began to catch up, which may have been on an earlier stream or link. */
     private final long sinceMillis;
@@ -49,10 +49,10 @@ final class ScheduledBacklog {
     private long invitedMillis = Long.MIN_VALUE;
 
     ScheduledBacklog(BacklogSender sender, long sinceMillis) {
-        this(sender, sinceMillis, new Trial(sinceMillis));
+        this(sender, sinceMillis, new TrialTurn(sinceMillis));
     }
 
-    private ScheduledBacklog(BacklogSender sender, long sinceMillis, Trial trial) {
+    private ScheduledBacklog(BacklogSender sender, long sinceMillis, TrialTurn trial) {
         this.sender = sender;
         this.trial = trial;
         this.sinceMillis = sinceMillis;

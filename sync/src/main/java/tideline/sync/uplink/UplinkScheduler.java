@@ -220,7 +220,7 @@ public final class UplinkScheduler {
                 .map(backlog -> backlog.trial)
                 .filter(trial ->
                         trial.dueMillis() <= nowMillis - (nowMillis < movingUntilMillis ? MOVING_QUEUE_MILLIS : 0))
-                .sorted(Comparator.comparingLong(Trial::dueMillis))
+                .sorted(Comparator.comparingLong(TrialTurn::dueMillis))
                 .limit(Math.max(0, Math.ceilDiv(waiting + unproven, WAITING_TO_A_TRIAL) - unproven))
                 .forEach(trial -> trial.begin(nowMillis));
     }

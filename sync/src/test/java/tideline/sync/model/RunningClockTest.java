@@ -23,7 +23,7 @@ class RunningClockTest {
 
     @Test
     void aConfirmationThatWasLostIsNoForgery() {
-        clock.noteRevocation();
+        clock.noteRevocations(true);
         clock.notePeerHolds(through(10), false);
         assertFalse(clock.isOvertaken());
     }
@@ -33,7 +33,7 @@ class RunningClockTest {
         clock.notePeerHolds(through(15), false);
         assertFalse(clock.isOvertaken());
 
-        clock.noteRevocation();
+        clock.noteRevocations(true);
 
         assertTrue(clock.isOvertaken());
         assertEquals(4, clock.sentTick());
@@ -45,12 +45,23 @@ class RunningClockTest {
         clock.noteHandedOut(through(20));
         clock.notePeerHolds(through(20), false);
 
-        clock.noteRevocation();
+        clock.noteRevocations(true);
 
         assertFalse(clock.isOvertaken());
     }
 
     private static ClockMap through(long tick) {
         return ClockMap.of(List.of(new Tag(7, tick)));
+    }
+
+    @Test
+    void noConfirmationCountsUntilTheCopiesAreMade() {
+        clock.notePeerHolds(through(40), false);
+        clock.replace(8);
+        assertTrue(clock.doubtsConfirmations());
+
+        clock.noteCopied();
+
+        assertFalse(clock.doubtsConfirmations());
     }
 }

@@ -3,11 +3,13 @@ package tideline.simulator.scripted.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.Stamps;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -86,10 +88,22 @@ class WrongWallClockTest extends Script {
         fleet.network().isolate(train);
         save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "100"));
         fleet.runFor(ofSeconds(5));
+        save(depot, 1);
+        fleet.runFor(ofSeconds(1));
         save(slow, Op.PUT, Merge.LATEST, "wear", Field.of("um", "900"));
 
         finish();
 
         assertEquals(List.of(Field.of("um", "900")), read(depot, "wear").body());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatIsYearsAheadAndWritesNothingMovesNoStamp() {
+        depot.jumpWallClock(TEN_YEARS_MILLIS);
+        fleet.runFor(ofSeconds(3));
+
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+
+        assertTrue(Stamps.millis(read(train, "wear").stamp()) <= train.wallMillis());
     }
 }

@@ -1,7 +1,7 @@
 package tideline.sync.uplink;
 
 /** When a backlog that has not been chosen runs all the same, to show what its own link can do. */
-final class Trial {
+final class TrialTurn {
     private static final long FIRST_WAIT_MILLIS = 4_000;
     private static final long LONGEST_WAIT_MILLIS = 32_000;
 
@@ -17,7 +17,7 @@ final class Trial {
     private long begunMillis;
     private long endMillis;
 
-    Trial(long nowMillis) {
+    TrialTurn(long nowMillis) {
         dueMillis = nowMillis + waitMillis;
     }
 
