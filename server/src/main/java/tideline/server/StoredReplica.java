@@ -3,7 +3,9 @@ package tideline.server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.ReadRefusedException;
@@ -84,7 +86,8 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
                 // It says nothing of what the store should hold.
                 quarantine.takeTables(doubtful);
             }
-            RocksStore store = opened.add(RocksStore.open(folder.store(), lineage));
+            List<StoreDamagedException> damage = new ArrayList<>();
+            RocksStore store = opened.add(openStore(folder, lineage, damage::add));
             if (!lineage.knows(store.applied())) {
                 quarantine.awaitWrites(store.applied());
                 throw new StoreDamagedException("the store holds writes whose lineage is lost");
@@ -97,8 +100,22 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
             var storage = new Storage(disk, lineage, log, store, quarantine.logs());
             var stored = new StoredReplica(
                     Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy);
+            damage.forEach(stored.replica()::noteDamage);
             opened.keepOpen();
             return stored;
+        }
+    }
+
+    /** A train in a tunnel is better off with all but one of its tables than with none. */
+    private static RocksStore openStore(DataFolder folder, Lineage lineage, Consumer<StoreDamagedException> onDamage) {
+        try {
+            return RocksStore.open(folder.store(), lineage);
+        } catch (StoreDamagedException damage) {
+            if (damage.mayPass()) {
+                throw damage;
+            }
+            onDamage.accept(damage);
+            return RocksStore.openAroundDamage(folder.store(), lineage);
         }
     }
 

@@ -140,6 +140,37 @@ class StoreFaultTest {
         }
     }
 
+    @Test
+    void aTableThatCannotEvenBeOpenedCostsOnlyItsOwnRecords() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+            try (var train = train(NOBODY)) {
+                train.put("/v1/records/work/1", "{}").expect(200);
+            }
+            try (var table = new RandomAccessFile(
+                    RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
+                table.seek(table.length() - 80);
+                table.write(new byte[80]);
+            }
+
+            try (var train = train(NOBODY)) {
+                assertEquals(
+                        "offline", train.get("/v1/records/work/1").expect(200).header("Tideline-State"));
+                assertTrue(train.get("/v1/status")
+                        .json()
+                        .at("/scrub/store_damaged")
+                        .asBoolean());
+                train.get("/v1/records/notes/0").expect(503);
+                train.get("/v1/records/notes").expect(503);
+                train.put("/v1/records/work/2", "{}").expect(200);
+            }
+            try (var train = train(depot.listenAddress())) {
+                eventually("it is refilled", () -> statusOf(train, "/v1/records/notes/0") == 200);
+                eventually("nothing is lost", () -> statusOf(depot, "/v1/records/work/2") == 200);
+            }
+        }
+    }
+
     private void fill(TestServer depot) throws Exception {
         try (var train = train(depot.listenAddress())) {
             write(train, "notes", "?wait_for=peer&timeout=60s");

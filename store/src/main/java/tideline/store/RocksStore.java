@@ -8,6 +8,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import tideline.base.budget.HeapShare;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
@@ -100,6 +103,16 @@ public final class RocksStore implements Store {
     /** Opens the store in a folder, or makes an empty one there. */
     public static RocksStore open(Path folder, Lineage lineage) {
         return new RocksStore(folder, lineage, MemtableBudget.forHeap(HeapShare.heapBytes()));
+    }
+
+    /** As {@link #open}, though the ends of some tables are damaged. Whatever needs such a table then fails. */
+    public static RocksStore openAroundDamage(Path folder, Lineage lineage) {
+        return new RocksStore(folder, lineage, MemtableBudget.forHeap(HeapShare.heapBytes()), new SystemHost() {
+            @Override
+            public RocksDB open(Options options, Path place) throws RocksDBException {
+                return super.open(options.setParanoidChecks(false), place);
+            }
+        });
     }
 
     @Override

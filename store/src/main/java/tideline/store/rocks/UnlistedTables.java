@@ -31,8 +31,9 @@ public record UnlistedTables(List<Path> files, byte[] label, boolean listWasCut)
             return new UnlistedTables(tables, NO_LABEL, wasCut);
         }
         try (RocksOptions options = new RocksOptions();
-                RocksDB db =
-                        RocksDB.openReadOnly(options.options().setMaxOpenFiles(FEW_OPEN_TABLES), folder.toString())) {
+                RocksDB db = RocksDB.openReadOnly(
+                        options.options().setParanoidChecks(false).setMaxOpenFiles(FEW_OPEN_TABLES),
+                        folder.toString())) {
             Set<Path> listed = db.getLiveFilesMetaData().stream()
                     .map(file -> folder.resolve(file.fileName().replace("/", "")))
                     .collect(Collectors.toSet());
