@@ -33,4 +33,4 @@ None yet.
 
 ## Cost
 
-A start that meets a bad sector in the store's index takes 20 s longer. A new file, `replica.copy`.
+A start that meets a bad sector in the store's MANIFEST or label takes 20 s longer. A new file, `replica.copy`.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `torn-sector-takes-the-last-commits`
+Scripts: `torn-sector-takes-the-last-commits`, `going-back-forgets-a-lost-end`
 
 ## How it showed
 
@@ -18,6 +18,8 @@ Nothing outside the newest segment said where it ended, so a lost end looked lik
 
 After each commit's fsync, its offsets and last tags are appended to `log/open-spans` (`OpenSpans`). A log that lacks a write named there is damaged: it is left as it is, set aside, and the replica waits for exactly those writes. `verify` reports it.
 
+An older release that is run on a folder which awaits a lost end forgets that end (`going-back-forgets-a-lost-end`), so the documents say not to go back then.
+
 **What is left.** That file is synced twice a second, and not with the commit. So if a power cut takes its end, *and* the disk destroys the sector that it was writing, the confirmed commits of the last half second in that sector still go unnoticed. Neither of the two mends has been tried:
 
 - Syncing the spans with each commit would only tell of the loss, for a second fsync on every write.
@@ -26,6 +28,7 @@ After each commit's fsync, its offsets and last tags are appended to `log/open-s
 ## Test
 
 `LogDamageTest.aLostEndIsDamageAndIsLeftAsItIs` and `RecoveryFromDamageTest.aLostEndOfTheLogIsReportedAndMadeUpFor` failed with the check taken out. `destroyed-log-end-gives-false-404` passes, also with `--control`. `torn-sector-takes-the-last-commits` shows what is left.
+Two runs of `check-history --mostly power,trap` had 220 and 124 real power cuts, and lost no write. The first broke B19 once, on a train that was offline, in a run that also gave replicas old disks; the history was not kept.
 
 ## Attack
 

@@ -1,8 +1,8 @@
 # W14. A salvaged write is shown, and spreads, without one that its author had read
 
-Status: mended
+Status: partly mended
 
-Scripts: `salvaged-write-overtakes-what-it-followed`
+Scripts: `older-log-strands-intact-writes`
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Nothing named what a gap in the newest segment had held, so salvage guessed from
 
 ## Test
 
-`SalvageTest.aWriteWaitsForOneThatItsAuthorHadRead…` and `SalvagedLogTest.whatFollowsAGapInTheNewestSegmentWaits…` failed with the test taken out. The script passes, also with `--control`.
+`SalvageTest.aWriteWaitsForOneThatItsAuthorHadRead…` and `SalvagedLogTest.whatFollowsAGapInTheNewestSegmentWaits…` failed with the test taken out. `salvaged-write-overtakes-what-it-followed` passes, also with `--control`.
 
 ## Attack
 
@@ -28,3 +28,5 @@ None yet.
 ## Cost
 
 A gap of which nothing is known needs an operator, where 0b2edc2 placed the later writes by itself: `tideline salvage` prints them, and the replica says that they wait. That is so for damage to a segment that an older release wrote last, to both the segment and its spans, or to the last half second before a power cut.
+
+**What is left** is that cost, which `older-log-strands-intact-writes` shows. Nothing on such a disk says what the gap held, so any rule that placed those writes would be the guess that caused this bug. They are kept, and the wrong answer was judged the worse of the two.

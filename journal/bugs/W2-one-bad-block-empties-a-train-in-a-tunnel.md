@@ -17,7 +17,7 @@ Whatever met a bad block stopped the replica to have its store replaced, whether
 
 Damage is only noted (`StoreHealth`), and fails the read, the `keep` write or the snapshot that met it. `StoreReplacement` alone gives a store up: once the log, read through, or a linked peer holds all of it. That peer must not have said that its own store is damaged (`StoreUnsound`).
 The clients' port stays open across the restart (`ClientPort`), and connections in use end with their next answer. A compaction that meets the block no longer stops flushes (see C24).
-A store also opens around a table whose end is damaged. It still cannot open, and is set aside at once, if the damage is to its MANIFEST or its newest label, a table is missing, or the disk refuses a table's end. A train in a tunnel is then `restoring`, and gives 503.
+A store also opens around a table whose end is damaged or refused. It still cannot open, and is set aside at once, if the damage is to its MANIFEST or its newest label, or a table is missing. A train in a tunnel is then `restoring`, and gives 503.
 
 ## Test
 

@@ -111,9 +111,6 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         try {
             return RocksStore.open(folder.store(), lineage);
         } catch (StoreDamagedException damage) {
-            if (damage.mayPass()) {
-                throw damage;
-            }
             onDamage.accept(damage);
             return RocksStore.openAroundDamage(folder.store(), lineage);
         }

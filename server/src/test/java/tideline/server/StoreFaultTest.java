@@ -142,16 +142,34 @@ class StoreFaultTest {
 
     @Test
     void aTableThatCannotEvenBeOpenedCostsOnlyItsOwnRecords() throws Exception {
+        assertStartsAround(path -> {
+            try (var table = new RandomAccessFile(path.toFile(), "rw")) {
+                table.seek(table.length() - 80);
+                table.write(new byte[80]);
+            }
+        });
+    }
+
+    /** Every read of a folder is refused, as one of a bad sector is. */
+    @Test
+    void norDoesOneThatTheDiskRefuses() throws Exception {
+        assertStartsAround(table -> {
+            Files.delete(table);
+            Files.createDirectory(table);
+        });
+    }
+
+    private interface Damage {
+        void to(Path table) throws IOException;
+    }
+
+    private void assertStartsAround(Damage damage) throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             fill(depot);
             try (var train = train(NOBODY)) {
                 train.put("/v1/records/work/1", "{}").expect(200);
             }
-            try (var table = new RandomAccessFile(
-                    RecoveryFromDamageTest.largestTable(file("store")).toFile(), "rw")) {
-                table.seek(table.length() - 80);
-                table.write(new byte[80]);
-            }
+            damage.to(RecoveryFromDamageTest.largestTable(file("store")));
 
             try (var train = train(NOBODY)) {
                 assertEquals(
