@@ -41,6 +41,7 @@ class Replica:
         self.program, self.data = TIDELINE, fleet.folder / label
         self.output = fleet.folder / f"{label}.out"
         self.links, self.environment, self.disk, self.process = {}, {}, f"{label}#0", None
+        self.may_found = role == "depot"  # for one start
 
     def dials(self, *peers):
         """A train dials another train as a neighbour. Such a link is noted apart, since it can vouch for no state."""
@@ -59,8 +60,8 @@ class Replica:
         flags += ["--listen", "%s:%d" % self.listen] if self.role == "depot" or any(map(self.is_neighbour, self.links)) else []
         for peer, link in self.links.items():
             flags += ["--neighbour" if self.is_neighbour(peer) else "--peer", link.address]
-        if self.role == "depot" and self.process is None and knows_flag(self.program, "--new-fleet"):
-            flags.append("--new-fleet")  # at its first start only
+        if self.may_found and knows_flag(self.program, "--new-fleet"):
+            flags.append("--new-fleet")
         return [str(flag) for flag in flags + self.flags]
 
     def launch(self, arguments=None):
@@ -68,6 +69,7 @@ class Replica:
             self.process = subprocess.Popen(
                 [self.program, "serve", *(self.arguments() if arguments is None else arguments)],
                 stdout=output, stderr=output, env={**os.environ, **self.environment})
+        self.may_found = False
         return self
 
     def answers(self):
@@ -103,6 +105,11 @@ class Replica:
         shutil.rmtree(self.data)
         if replacement:
             shutil.copytree(replacement, self.data)
+        return self
+
+    def founding_again(self):
+        """An operator takes the fleet for lost, and gives this depot --new-fleet once more."""
+        self.may_found = True
         return self
 
     def call(self, method, path, body=None, strict=False, **options):

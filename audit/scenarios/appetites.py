@@ -182,8 +182,8 @@ def undoing_a_mistake(trial):
     command("restore", "--data", depot.lose_disk().data, backup)
     depot.flags.append("--isolated")
     depot.start()
-    trial.check("isolation", not until(lambda: depot.get("/v1/records/c/1").status != 200, 8), "the mistake was replayed")
-    command("export", export, "--url", url)
+    trial.check("isolation", not until(lambda: depot.get("/v1/records/c/1?allow_partial=true").status != 200, 8), "the mistake was replayed")
+    command("export", export, "--url", url, "--allow-partial")
     imported = command("import", export, "--url", "http://%s:%d" % spare.http)
     trial.check("commands", spare.get("/v1/records/c/1").json.get("body") == body, f"a record of 3 MiB, imported: {imported.stderr}")
     rebound = {"Host": f"evil.example:{spare.http[1]}", "Origin": f"http://evil.example:{spare.http[1]}"}

@@ -22,7 +22,7 @@ def lone_depot_wiped(trial):
             train.links[depot].cut()
             mark(train, f"{train.label}{n}")
         depot.lose_disk().start()
-        trial.equal("restoring", depot.state(), "current", "a wiped depot without peers")
+        trial.equal("restoring", depot.state(), "restoring", "a wiped depot without peers")
         mark(depot, f"depot{n}")
         for train in trains:
             train.links[depot].heal()
@@ -32,7 +32,7 @@ def lone_depot_wiped(trial):
 
 
 def wipe_the_root(trial, flags):
-    """Only the others list the root, so when wiped it starts a fleet, and a newcomer joins that before they are back."""
+    """Only the others list the root, and when wiped it is told to start a fleet, and a newcomer joins that before they are back."""
     fleet = trial.fleet
     root = fleet.depot("root", *flags("root"))
     branch, train = fleet.depot("branch", *flags("branch")).dials(root), fleet.train("train", *flags("train")).dials(root)
@@ -43,7 +43,7 @@ def wipe_the_root(trial, flags):
     trial.converges("first writes")
     for link in branch.links[root], train.links[root]:
         link.cut()
-    root.lose_disk().start()
+    root.lose_disk().founding_again().start()
     fleet.start(newcomer)
     root.shows(mark(newcomer, "newcomer"))
     fleet.heal()
@@ -90,7 +90,7 @@ def every_depot_wiped(trial):
     mark(trains[0], "on an empty disk")
     trains[0].kill()
     stays(trial, "restoring", [trains[0].start()], ["restoring"], 1, "an empty disk that took a write and restarted")
-    fleet.start(one, two)
+    stays(trial, "restoring", [one.start(), two.start()], ["restoring"], 3, "empty depots that no sound replica has reached")
     two.shows(mark(one, "after the wipe"))
     trains[1].links[two].heal()
     trial.converges("a train refilled the depots", one, two, trains[1])
@@ -112,7 +112,7 @@ def root_wiped_again_and_again(trial):
         train.links[root].cut()
         root.kill()
         disks.append(root.copy_disk())
-        root.lose_disk(disks[0] if n == 3 else None).start()
+        root.lose_disk(disks[0] if n == 3 else None).founding_again().start()
     fleet.heal()
     trial.converges("three wipes and a restore")
     trial.equal("durability", root.get("/v1/digest").json["records"], 8, "records in the end")
@@ -134,7 +134,7 @@ def lone_depot_replaced(trial):
         member.links[depot].target = depot.listen
     members[1].kill()
     members[1].start()
-    mark(depot.lose_disk().start(), "on the new machine")
+    mark(depot.lose_disk().founding_again().start(), "on the new machine")
     fleet.heal()
     trial.converges("a lone depot was replaced")
     trial.equal("durability", depot.get("/v1/digest").json["records"], 5, "records in the end")

@@ -85,7 +85,7 @@ class Replica:
         for answer in ("export", "digest", "clocks"):
             (folder / f"{self.name}.{answer}").write_bytes(self.call(answer))
         self.stop(crash)
-        shutil.copytree(WORK / self.name, folder / self.name, ignore=shutil.ignore_patterns("reserve", "LOG*"))
+        shutil.copytree(WORK / self.name, folder / self.name, ignore=shutil.ignore_patterns("reserve", "place", "LOG*"))
 
 
 def any_write(i):

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.ReadRefusedException;
@@ -17,24 +19,53 @@ import tideline.log.Log;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
 import tideline.log.LogLimits;
+import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
 import tideline.store.StoreInspection;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.sync.Replica;
+import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
+import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
 /** A replica, recovered from the log and the store in its data folder, and not yet started. */
 record StoredReplica(Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy)
         implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
+
     private static final Duration DEFAULT_RECLAIM_AFTER = Duration.ofHours(24);
 
     /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
     static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException {
+        var copies = new CopyDetector(folder.log());
+        boolean isSettled = !copies.wasCopied() || doubt(new FileDisk(folder.log()));
+        StoredReplica stored = openMending(config, folder, host);
+        if (isSettled) {
+            copies.renew();
+        }
+        return stored;
+    }
+
+    /** Makes a log that was copied into place start as restoring. False if the next start must do so again. */
+    private static boolean doubt(Disk log) {
+        LOG.warn("this folder was copied into place and may be old, so it must catch up before it answers");
+        if (!(ReplicaMetadata.load(log) instanceof ReplicaMetadata metadata)) {
+            return !log.list().contains(ReplicaMetadata.FILE);
+        }
+        if (!DiskRoom.suffices(() -> metadata.forNewLog().save(log))) {
+            // It holds no writes, and a replica that lacks it is restoring too.
+            log.delete(ReplicaMetadata.FILE);
+            log.syncFolder();
+        }
+        return true;
+    }
+
+    private static StoredReplica openMending(Config config, DataFolder folder, Host host) throws IOException {
         var mender = new DamageAtStart(folder);
         while (mender.mayGoOn()) {
             try {

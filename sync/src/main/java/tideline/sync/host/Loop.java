@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 
 /**
  * The one thread on which a replica decides everything, with its time. Every method is called on that thread, except
- * {@link #nowMillis}, which any thread may call.
+ * the two clocks, which any thread may call.
  *
  * <p>An exception that escapes a task or a piece of offloaded work is a broken invariant or a failed disk. The host
  * must stop the replica, and run nothing more of it.

@@ -49,6 +49,7 @@ public final class ReplicaStateTracker {
     private final Restoration restoration;
     private final Waits waits;
     private final WaitLog waitLog;
+    private final SleepDetector sleep;
     private volatile Deadlines deadlines = new Deadlines(true, Long.MIN_VALUE, Long.MIN_VALUE);
     private volatile List<Wait> waitingFor = List.of();
     private @Nullable ReplicaState reported;
@@ -67,6 +68,7 @@ public final class ReplicaStateTracker {
         this.depots = depots;
         this.salvager = salvager;
         restoration = new Restoration(env, gaps, fleet, depots, salvager);
+        sleep = new SleepDetector(env.loop());
         waitLog = new WaitLog(env);
         waits = new Waits(env, gaps, depots, restoration);
         if (env.settings().newFleet() && belongsToAFleet(saved)) {
@@ -87,12 +89,17 @@ public final class ReplicaStateTracker {
 
     /** From any thread, as is the next. */
     public ReplicaState state() {
-        return deadlines.at(env.nowMillis());
+        long silentMillis = sleep.hasSlept() ? Heartbeat.SILENCE_MILLIS : 0;
+        return deadlines.at(env.nowMillis() + silentMillis);
     }
 
     /** As of the last tick. */
     public List<Wait> waitingFor() {
         return state() == ReplicaState.CURRENT ? List.of() : waitingFor;
+    }
+
+    public SleepDetector sleep() {
+        return sleep;
     }
 
     public KnownGaps gaps() {
@@ -145,6 +152,7 @@ public final class ReplicaStateTracker {
 
     /** Ends the waits for those who will not come back, and says what is still waited for. */
     public void tick(Surroundings around) {
+        sleep.tick();
         noteSalvage();
         gaps.dropRevoked();
         depots.review(around::isRetired);
@@ -175,7 +183,7 @@ public final class ReplicaStateTracker {
     public void publish(Surroundings around, boolean savedAsRestoring) {
         long nowMillis = env.nowMillis();
         long metMillis = update(around, savedAsRestoring);
-        ReplicaState state = deadlines.at(nowMillis);
+        ReplicaState state = state();
         if (state == ReplicaState.CURRENT) {
             currentAsOfMillis = env.loop().wallMillis() - (metMillis == Long.MIN_VALUE ? 0 : nowMillis - metMillis);
         }

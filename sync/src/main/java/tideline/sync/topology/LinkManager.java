@@ -480,6 +480,10 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     }
 
     private void dropSilent() {
+        if (stateTracker.sleep().hasSlept()) {
+            table.links().forEach(link -> link.drop("this machine has been asleep, or its clock was set forward"));
+            stateTracker.sleep().wake();
+        }
         table.links().forEach(Link::dropIfSilent);
     }
 

@@ -2,6 +2,7 @@ package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
@@ -60,6 +61,22 @@ class OfflineTest extends StateScript {
         become(CURRENT, depot, fellow);
         fleet.network().isolate(fellow);
         become(OFFLINE, depot);
+    }
+
+    /** To the replica, a suspend is a wall clock that jumps while its own stands still. */
+    @RepeatedTest(SEEDS)
+    void aTrainThatWakesOutOfReachIsOfflineBeforeItHasRunAtAll() {
+        fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        long asOfMillis = train.wallMillis();
+
+        train.jumpWallClock(30_000);
+
+        stay(OFFLINE, ofSeconds(12), train);
+        assertTrue(train.status().currentAsOfMillis() <= asOfMillis);
+        finish();
     }
 
     @RepeatedTest(SEEDS)

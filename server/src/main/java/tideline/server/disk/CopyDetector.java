@@ -1,0 +1,80 @@
+package tideline.server.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.disk.ChecksummedFile;
+import tideline.base.disk.Disk;
+
+/**
+ * Tells a log that was copied into place, and so may be old, from one that has only been restarted. The file {@code place}
+ * holds its own inode and time of birth, which no copy keeps. It is made anew at each start, so that an earlier one which is
+ * written over it does not fit either. A disk's image that is rolled back keeps both, and cannot be told.
+ */
+public record CopyDetector(Path log) {
+    private static final String FILE = "place";
+
+    /** On others, such as FAT or many that use FUSE, a restart could pass for a copy. */
+    private static final Set<String> STABLE_FILE_SYSTEMS =
+            Set.of("ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "zfs", "bcachefs", "tmpfs", "overlay");
+
+    private static final long NO_BIRTH = 0;
+
+    record Place(long inode, long birthNanos) {
+        /** A copy is often given the inode that its original has just freed, so the birth counts where there is one. */
+        boolean differsFrom(Place saved, String fileSystem) {
+            if (!STABLE_FILE_SYSTEMS.contains(fileSystem)) {
+                return false;
+            }
+            return birthNanos != NO_BIRTH && saved.birthNanos != NO_BIRTH
+                    ? birthNanos != saved.birthNanos
+                    : inode != saved.inode && !fileSystem.equals("overlay");
+        }
+    }
+
+    /** False if that cannot be told, as in a folder of an older release. */
+    public boolean wasCopied() {
+        Path file = log.resolve(FILE);
+        Optional<Place> saved = ChecksummedFile.load(file, in -> new Place(in.fixedLong(), in.fixedLong()));
+        try {
+            return saved.isPresent()
+                    && placeOf(file)
+                            .differsFrom(saved.get(), Files.getFileStore(file).type());
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Once the folder has recorded that it was copied. If this fails, as on a full disk, the next start tries again. */
+    public void renew() {
+        Path draft = log.resolve(FILE + Disk.DRAFT);
+        try {
+            Files.deleteIfExists(draft);
+            // Where there is no time of birth Java gives that of the last change, so the two must differ.
+            Files.setLastModifiedTime(Files.createFile(draft), FileTime.fromMillis(0));
+            Place place = placeOf(draft);
+            var body = new ByteWriter().fixedLong(place.inode()).fixedLong(place.birthNanos());
+            Files.write(draft, ChecksummedFile.toBytes(body), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.setLastModifiedTime(draft, FileTime.fromMillis(System.currentTimeMillis() - 1_000));
+            Files.move(draft, log.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException _) {
+            // The file before it still says what it said.
+        }
+    }
+
+    private static Place placeOf(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        boolean hasBirth = !attributes.creationTime().equals(attributes.lastModifiedTime());
+        return new Place(
+                (Long) Files.getAttribute(file, "unix:ino"),
+                hasBirth ? attributes.creationTime().to(TimeUnit.NANOSECONDS) : NO_BIRTH);
+    }
+}

@@ -1,0 +1,77 @@
+package tideline.server.disk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
+import tideline.server.TestServer;
+import tideline.server.disk.CopyDetector.Place;
+
+class CopyDetectorTest {
+    private static final String RECORD = "/v1/records/defects/D1";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aFolderThatWasCopiedBackAnswersOnlyOnceItHasCaughtUp() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.call("PUT", RECORD, "{\"severity\":1}").expect(200);
+            catchUp(depot);
+            FileTrees.copy(dir.resolve("train"), dir.resolve("old"));
+            depot.call("PUT", RECORD, "{\"severity\":5}").expect(200);
+            catchUp(depot);
+            try (var restarted = TestServer.train(dir, "train", "127.0.0.1:1")) {
+                assertEquals("offline", restarted.get(RECORD).expect(200).header("Tideline-State"));
+            }
+
+            FileTrees.delete(dir.resolve("train"));
+            FileTrees.copy(dir.resolve("old"), dir.resolve("train"));
+
+            for (int start = 0; start < 2; start++) {
+                try (var old = TestServer.train(dir, "train", "127.0.0.1:1")) {
+                    assertEquals("restoring", old.get(RECORD).expect(503).header("Tideline-State"));
+                }
+            }
+            catchUp(depot);
+            try (var restarted = TestServer.train(dir, "train", "127.0.0.1:1")) {
+                assertTrue(restarted.get(RECORD).expect(200).text().contains("\"severity\":5"));
+            }
+        }
+    }
+
+    @Test
+    void soIsOneThatWasWrittenOverTheFilesThatAreThere() throws Exception {
+        var copies = new CopyDetector(dir);
+        assertFalse(copies.wasCopied(), "an older release left no mark");
+        copies.renew();
+        byte[] earlier = Files.readAllBytes(dir.resolve("place"));
+        // The kernel's clock for files moves only every few milliseconds.
+        Thread.sleep(50);
+        copies.renew();
+        assertFalse(copies.wasCopied());
+
+        Files.write(dir.resolve("place"), earlier);
+
+        assertTrue(copies.wasCopied());
+    }
+
+    @Test
+    void onlyWhatAFileSystemKeepsStableCounts() {
+        assertTrue(new Place(1, 20).differsFrom(new Place(1, 10), "ext4"));
+        assertTrue(new Place(2, 0).differsFrom(new Place(1, 0), "ext3"));
+        assertFalse(new Place(2, 10).differsFrom(new Place(1, 10), "overlay"));
+        assertFalse(new Place(2, 20).differsFrom(new Place(1, 10), "fuse.sshfs"));
+    }
+
+    private void catchUp(TestServer depot) throws Exception {
+        try (var train = TestServer.train(dir, "train", depot.listenAddress())) {
+            train.get(RECORD + "?wait_for=current&timeout=60s").expect(200);
+        }
+    }
+}
