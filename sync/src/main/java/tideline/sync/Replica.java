@@ -176,6 +176,7 @@ public final class Replica {
      */
     public void handOver(Consumer<Boolean> then) {
         env.loop().requireCurrent();
+        handover.startAfresh();
         handOver(env.nowMillis(), then);
     }
 
@@ -183,7 +184,7 @@ public final class Replica {
         links.dismissTrains();
         boolean owesCopies = env.runningClock().hurry();
         long waitedMillis = env.nowMillis() - sinceMillis;
-        boolean isDone = handover.handedOverAgoMillis() instanceof Long agoMillis && agoMillis <= waitedMillis;
+        boolean isDone = handover.handedOverAgoMillis() != null;
         if (isDone || waitedMillis >= HANDOVER_MILLIS || !(owesCopies || links.canHandOver())) {
             then.accept(isDone && !salvager.holdsWaitingWrites());
         } else {

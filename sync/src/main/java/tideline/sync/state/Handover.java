@@ -37,6 +37,11 @@ public final class Handover {
         this.elsewhere = elsewhere;
     }
 
+    /** From now on only later moments count. */
+    public void startAfresh() {
+        moments.clear();
+    }
+
     /** All that it held this long ago is on a peer's disk. Null if that is not known of any moment at which it was asked. */
     public @Nullable Long handedOverAgoMillis() {
         if (env.runningClock().doubtsConfirmations()) {

@@ -114,9 +114,8 @@ class AbsentFellowTest extends Script {
         keepWriting(lost);
         keepInTunnel(BEYOND_RETENTION, train);
         keepWriting();
-        fleet.runFor(ofSeconds(1));
+        fleet.runUntil(() -> snapshotsInstalled() == 1);
         runUntilCaughtUp(train);
-        assertEquals(1, snapshotsInstalled());
         fleet.scrap(lost);
         fleet.scrap(witness);
         arrive.run();
