@@ -31,6 +31,7 @@ import tideline.server.api.auth.CrossOrigin;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.PutsWhileRestoring;
+import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.HttpService;
@@ -57,6 +58,7 @@ import tideline.sync.model.Role;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final Duration GRACE = Duration.ofSeconds(3);
+    private static final long PLACE_MILLIS = 60_000;
 
     /** A connection with the longest head and a stalled body holds about 70 KiB. Writes find one beside all reads. */
     private static final int MAX_CLIENT_CONNECTIONS = Math.clamp(
@@ -218,6 +220,7 @@ public final class Server implements AutoCloseable {
             blockingReplica.endShutdown();
             network.close();
             if (quiet && http.awaitSilence(patience)) {
+                new CopyDetector(folder.log()).renew();
                 resources.close();
             } else {
                 // Closing the store under a running thread would crash, and all that was saved is in the log.
@@ -249,6 +252,7 @@ public final class Server implements AutoCloseable {
         loop.repeatApart(1_000, this::watchFiles);
         loop.execute(this::tidyUntilDone);
         loop.execute(this::watchHost);
+        loop.schedule(PLACE_MILLIS, this::renewPlace);
         loop.execute(this::watchRoom);
         if (config.replica().neighbours().contains(ReplicaSettings.AUTO)
                 && !config.security().isolated()) {
@@ -281,6 +285,11 @@ public final class Server implements AutoCloseable {
     private void watchFiles() {
         guard.refresh();
         network.reviewCertificates();
+    }
+
+    private void renewPlace() {
+        loop.offload(Lane.UPKEEP, new CopyDetector(folder.log())::renew);
+        loop.schedule(PLACE_MILLIS, this::renewPlace);
     }
 
     private void watchHost() {

@@ -43,26 +43,23 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
     /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
     static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException {
         var copies = new CopyDetector(folder.log());
-        boolean isSettled = !copies.wasCopied() || doubt(new FileDisk(folder.log()));
-        StoredReplica stored = openMending(config, folder, host);
-        if (isSettled) {
-            copies.renew();
+        if (copies.wasCopied()) {
+            doubt(new FileDisk(folder.log()));
         }
+        StoredReplica stored = openMending(config, folder, host);
+        copies.renew();
         return stored;
     }
 
-    /** Makes a log that was copied into place start as restoring. False if the next start must do so again. */
-    private static boolean doubt(Disk log) {
+    /** Makes a log that was copied into place start as restoring. */
+    private static void doubt(Disk log) {
         LOG.warn("this folder was copied into place and may be old, so it must catch up before it answers");
-        if (!(ReplicaMetadata.load(log) instanceof ReplicaMetadata metadata)) {
-            return !log.list().contains(ReplicaMetadata.FILE);
-        }
-        if (!DiskRoom.suffices(() -> metadata.forNewLog().save(log))) {
+        if (ReplicaMetadata.load(log) instanceof ReplicaMetadata metadata
+                && !DiskRoom.suffices(() -> metadata.forNewLog().save(log))) {
             // It holds no writes, and a replica that lacks it is restoring too.
             log.delete(ReplicaMetadata.FILE);
             log.syncFolder();
         }
-        return true;
     }
 
     private static StoredReplica openMending(Config config, DataFolder folder, Host host) throws IOException {

@@ -16,8 +16,8 @@ import tideline.base.disk.Disk;
 
 /**
  * Tells a log that was copied into place, and so may be old, from one that has only been restarted. The file {@code place}
- * holds its own inode and time of birth, which no copy keeps. It is made anew at each start, so that an earlier one which is
- * written over it does not fit either. A disk's image that is rolled back keeps both, and cannot be told.
+ * holds its own inode and time of birth, which no copy keeps. It is made anew at each start, each stop and each minute, so
+ * that an earlier one which is written over it does not fit either. A disk's image that is rolled back keeps both, and cannot be told.
  */
 public record CopyDetector(Path log) {
     private static final String FILE = "place";
@@ -36,7 +36,7 @@ public record CopyDetector(Path log) {
             }
             return birthNanos != NO_BIRTH && saved.birthNanos != NO_BIRTH
                     ? birthNanos != saved.birthNanos
-                    : inode != saved.inode && !fileSystem.equals("overlay");
+                    : (inode != saved.inode && !fileSystem.equals("overlay"));
         }
     }
 
@@ -53,7 +53,7 @@ public record CopyDetector(Path log) {
         }
     }
 
-    /** Once the folder has recorded that it was copied. If this fails, as on a full disk, the next start tries again. */
+    /** Once the folder has recorded that it was copied. If this fails, as on a full disk, the next call tries again. */
     public void renew() {
         Path draft = log.resolve(FILE + Disk.DRAFT);
         try {

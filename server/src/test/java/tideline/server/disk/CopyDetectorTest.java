@@ -62,6 +62,19 @@ class CopyDetectorTest {
     }
 
     @Test
+    void evenIfItWasTakenDuringTheLastRun() throws Exception {
+        Path place = dir.resolve("depot/log/place");
+        byte[] whileRunning;
+        try (var _ = TestServer.depot(dir, "depot")) {
+            whileRunning = Files.readAllBytes(place);
+        }
+
+        Files.write(place, whileRunning);
+
+        assertTrue(new CopyDetector(place.getParent()).wasCopied());
+    }
+
+    @Test
     void onlyWhatAFileSystemKeepsStableCounts() {
         assertTrue(new Place(1, 20).differsFrom(new Place(1, 10), "ext4"));
         assertTrue(new Place(2, 0).differsFrom(new Place(1, 0), "ext3"));
