@@ -176,12 +176,12 @@ public final class Replica {
      */
     public void handOver(Consumer<Boolean> then) {
         env.loop().requireCurrent();
+        links.dismissTrains();
         handover.startAfresh();
         handOver(env.nowMillis(), then);
     }
 
     private void handOver(long sinceMillis, Consumer<Boolean> then) {
-        links.dismissTrains();
         boolean owesCopies = env.runningClock().hurry();
         long waitedMillis = env.nowMillis() - sinceMillis;
         boolean isDone = handover.handedOverAgoMillis() != null;

@@ -41,6 +41,7 @@ public final class Socket implements Connection {
     private final Timeline timeline;
     private final Machine machine;
     private final Machine remote;
+    private String remoteCertificate = "";
     private final Socket other;
     private final Queue<Packet> outbound = new ArrayDeque<>();
     private final RateEstimator rate = new RateEstimator();
@@ -102,6 +103,11 @@ public final class Socket implements Connection {
     @Override
     public OptionalLong linkBytesPerSecond() {
         return rate.bytesPerSecond();
+    }
+
+    @Override
+    public String certificate() {
+        return remoteCertificate;
     }
 
     @Override
@@ -271,6 +277,7 @@ public final class Socket implements Connection {
         }
         loop = machine.loop();
         tap = machine.process().tap(remote);
+        remoteCertificate = remote.certificate();
         machine.sockets().add(this);
         loop.run(() -> listener = machine.replica().accept(this));
     }

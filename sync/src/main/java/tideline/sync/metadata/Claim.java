@@ -15,7 +15,14 @@ public record Claim(Kind kind, Holder holder, ClockMap writes) {
         /** This replica's own writes, which a peer holds. So its disk is old. */
         OWN,
         /** What its own disk says that it once held. */
-        LOST
+        LOST,
+        /** What a depot said that it was owed by a third, and this depot lacks too. */
+        RELAYED;
+
+        /** Whether it is a depot's backlog, at first or at second hand. */
+        public boolean isOfDepot() {
+            return this == BACKLOG || this == RELAYED;
+        }
     }
 
     /**

@@ -61,10 +61,14 @@ public final class KnownDepots {
         byName.values().removeIf(depot -> !depot.isFellow());
     }
 
-    /** Forgets those that are gone for good. */
+    /**
+     * Forgets those that are gone for good. A train keeps its names though its depot is revoked, which is the first step
+     * in replacing that depot, and so just when they are needed.
+     */
     public void review(Predicate<String> isRetired) {
         byName.entrySet()
                 .removeIf(depot -> !depot.getValue().isLinked()
+                        && env.isDepot()
                         && (isRetired.test(depot.getKey())
                                 || env.host()
                                         .revocations()

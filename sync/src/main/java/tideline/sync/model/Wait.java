@@ -2,6 +2,7 @@ package tideline.sync.model;
 
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.Clock;
 
 /**
  * One thing that keeps a replica from being current, and that may not end by itself.
@@ -46,7 +47,15 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                 Reason.SOUND_REPLICA, null, "it founds the fleet once every depot has answered, and is restoring too");
     }
 
+    /** @param name or its address, if nothing has ever answered there */
     public static Wait forDepot(String name) {
+        if (!Clock.isWriterName(name)) {
+            return new Wait(
+                    Reason.DEPOT,
+                    name,
+                    "no depot has answered at " + name
+                            + ". If that is gone for good, take it out of this depot's peers and restart");
+        }
         return new Wait(
                 Reason.DEPOT,
                 name,

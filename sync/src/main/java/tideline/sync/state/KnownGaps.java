@@ -158,8 +158,17 @@ public final class KnownGaps {
 
     /** A later backlog of one link includes the earlier. */
     void onBacklog(Kind kind, Holder peer, ClockMap map) {
-        if (readable.firstMissing(map, 0) < map.size() && (kind == Kind.BACKLOG || count(kind) < MOST_ALIKE)) {
+        if (readable.firstMissing(map, 0) < map.size() && (kind.isOfDepot() || count(kind) < MOST_ALIKE)) {
             put(new Claim(kind, peer, ClockMap.of(unreadable(map).toList())));
+        }
+    }
+
+    /** @param lacked empty if this replica no longer shares a lag of that depot's */
+    void onRelayed(Holder depot, ClockMap lacked) {
+        if (lacked.isEmpty()) {
+            remove(entry -> entry.is(Kind.RELAYED) && entry.isBy(depot.name()));
+        } else {
+            onBacklog(Kind.RELAYED, depot, lacked);
         }
     }
 
@@ -189,6 +198,8 @@ public final class KnownGaps {
         remove(entry -> !entry.is(Kind.OWN) && !entry.isOpen());
         if (needsRestoring() == (spell == 0)) {
             spell = spell == 0 ? env.host().random().nextLong() | 1 : 0;
+            // A spell also ends when the peer that began it is revoked.
+            remove(entry -> spell == 0 && entry.is(Kind.TRAINS_BACKLOG));
             revision++;
         }
     }
@@ -200,7 +211,7 @@ public final class KnownGaps {
 
     /** The depots' own backlogs stay, since they also bind a replica that is not restoring. */
     void endRestoring() {
-        remove(entry -> !entry.is(Kind.BACKLOG));
+        remove(entry -> !entry.claim.kind().isOfDepot());
         doubt = Doubt.NONE;
         newFleet = false;
         revision++;

@@ -25,6 +25,9 @@ public final class PeerAnnouncements {
     /** A link that is still delivering this long after its last heartbeat left has the next one stuck in a queue. */
     private static final long QUEUED_MILLIS = 2_500;
 
+    /** A lag that is over sooner is no backlog, but only writes on their way. */
+    private static final long LASTING_LAG_MILLIS = 2_000;
+
     private final Environment env;
     private final Role role;
     private final TrackedMap logged;
@@ -39,6 +42,11 @@ public final class PeerAnnouncements {
     private @Nullable Heartbeat heartbeat;
     private long heartbeatMillis;
     private long skewMillis;
+
+    /** When the first of the heartbeats came since which a lag has been shared without a break. */
+    private long sharedSinceMillis = CatchUpDeadlines.NEVER;
+
+    private boolean hasFreshLags;
 
     /** When the last heartbeat left, by this replica's clock. */
     private long sentMillis;
@@ -97,6 +105,7 @@ public final class PeerAnnouncements {
         heartbeat = latest;
         heartbeatMillis = nowMillis;
         skewMillis = latest.wallMillis() - env.loop().wallMillis();
+        hasFreshLags = true;
         peersLag.onHeartbeat(role == Role.DEPOT ? latest.status().lags() : List.of());
     }
 
@@ -193,6 +202,17 @@ public final class PeerAnnouncements {
                 && !peersLag.isPeerBehindLinkedDepot();
     }
 
+    /** What is known of a lasting lag that this replica shares, which may be nothing. Null if no heartbeat has come since the last call. */
+    @Nullable
+    ClockMap takeRelayed() {
+        if (!hasFreshLags) {
+            return null;
+        }
+        hasFreshLags = false;
+        sharedSinceMillis = sharesLag() ? Math.min(sharedSinceMillis, heartbeatMillis) : CatchUpDeadlines.NEVER;
+        return sharedSinceMillis <= heartbeatMillis - LASTING_LAG_MILLIS ? peersLag.named() : ClockMap.EMPTY;
+    }
+
     /** See {@link DueBacklog#take}. */
     @Nullable
     ClockMap takeBacklog(long heardMillis) {
@@ -218,9 +238,9 @@ public final class PeerAnnouncements {
         return isQueued ? new UpstreamLag(UpstreamLag.UNNAMED, 1) : null;
     }
 
-    /** A third depot's backlog that this replica is owed through the peer, as it is to be passed on. */
+    /** A third depot's backlog that this replica is owed through the peer, with one more hop, which may be one too many. */
     public @Nullable UpstreamLag relayedLag() {
-        return peersLag.shared() instanceof UpstreamLag shared && shared.hops() < UpstreamLag.MAX_HOPS
+        return peersLag.shared() instanceof UpstreamLag shared
                 ? new UpstreamLag(shared.witness(), shared.hops() + 1)
                 : null;
     }

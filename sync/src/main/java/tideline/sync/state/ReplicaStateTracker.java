@@ -144,7 +144,7 @@ public final class ReplicaStateTracker {
 
     public List<AbsentBacklog> absentBacklogs(Surroundings around) {
         return gaps.open().stream()
-                .filter(claim -> claim.kind() == Kind.BACKLOG
+                .filter(claim -> claim.kind().isOfDepot()
                         && !around.isLinked(claim.holder().name()))
                 .map(claim -> new AbsentBacklog(claim.holder().name(), gaps.witnessOf(claim)))
                 .toList();
@@ -156,6 +156,9 @@ public final class ReplicaStateTracker {
         noteSalvage();
         gaps.dropRevoked();
         depots.review(around::isRetired);
+        if (env.isDepot() && !gaps.needsRestoring()) {
+            depots.forgetHearsay();
+        }
         gaps.open().stream()
                 .map(claim -> claim.holder().name())
                 .filter(around::isRetired)
@@ -211,6 +214,9 @@ public final class ReplicaStateTracker {
                 if (heard.takeBacklog(each.heardMillis()) instanceof ClockMap backlog && !each.isSuperseded()) {
                     gaps.onBacklog(Kind.BACKLOG, each.holder(), backlog);
                 }
+                if (env.isDepot() && heard.takeRelayed() instanceof ClockMap lacked && !each.isSuperseded()) {
+                    gaps.onRelayed(each.holder(), lacked);
+                }
             }
         }
         gaps.crossOff();
@@ -248,6 +254,7 @@ public final class ReplicaStateTracker {
                         Math.max(1, writes),
                         switch (claim.kind()) {
                             case BACKLOG, TRAINS_BACKLOG -> "of the writes that " + holder + " held";
+                            case RELAYED -> "of the writes that " + holder + " was waiting for";
                             case OWN -> "of this replica's own writes, which " + holder + " held";
                             case LOST -> "of the writes that this disk held before it was damaged";
                         });

@@ -66,11 +66,13 @@ final class Restoration {
         if (hasDepotsWord) {
             gaps.dropTrainsBacklogs();
         }
-        if (gaps.open().isEmpty() && (hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around)))) {
+        // A relayed lag holds restoring up only while it is for a linked depot, and then it is not level.
+        boolean holdsAll = gaps.open().stream().allMatch(claim -> claim.kind() == Claim.Kind.RELAYED);
+        if (holdsAll && (hasDepotsWord || (radius == WHOLE_FLEET_RADIUS && mayDoWithoutDepot(around)))) {
             if (!hasDepotsWord) {
                 fleet.found();
             }
-            end();
+            gaps.endRestoring();
         }
     }
 
@@ -79,7 +81,6 @@ final class Restoration {
             fleet.found();
         }
         gaps.giveUp();
-        end();
     }
 
     /** Whether damage has left a gap that has yet to be filled, whether or not its writes can be named. */
@@ -92,13 +93,6 @@ final class Restoration {
     List<String> depotsOutOfReach(Surroundings around) {
         List<String> inReach = around.depotsInReach();
         return depots.names().stream().filter(name -> !inReach.contains(name)).toList();
-    }
-
-    private void end() {
-        gaps.endRestoring();
-        if (env.isDepot()) {
-            depots.forgetHearsay();
-        }
     }
 
     private boolean mayDoWithoutDepot(Surroundings around) {

@@ -2,6 +2,7 @@ package tideline.sync.state;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -52,7 +53,8 @@ final class SharedLag {
     void updateStreaming(boolean isLate) {
         if (!lags.isEmpty()) {
             UpstreamLag lacked = lacked(true);
-            shared = lacked != null || shared == null ? lacked : nearest();
+            // Until a map has said what the peer is late for, holding its witness proves nothing.
+            shared = lacked != null || shared == null || !overdue.isEmpty() ? lacked : nearest();
         } else if (!isLate) {
             shared = null;
         }
@@ -84,6 +86,13 @@ final class SharedLag {
 
     ClockMap overdue() {
         return shared == null ? ClockMap.EMPTY : overdue;
+    }
+
+    /** The writes of the shared lag that can be named. */
+    ClockMap named() {
+        Stream<Tag> witness =
+                Stream.ofNullable(shared).map(UpstreamLag::witness).filter(tag -> !tag.equals(UpstreamLag.UNNAMED));
+        return ClockMap.of(Stream.concat(witness, overdue().heads().stream()).toList());
     }
 
     /** Holding the peer's witness is not holding its backlog, so the map of that gets the last word. */

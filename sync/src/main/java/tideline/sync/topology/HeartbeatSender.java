@@ -168,14 +168,21 @@ final class HeartbeatSender {
         if (owed.isEmpty() && isInTouch) {
             return Lags.NONE;
         }
-        boolean isBehindLinked = owed.stream()
-                .anyMatch(each -> each.by() != peer && each.absent().isEmpty());
-        List<Owed> told = owed.stream()
-                .filter(each -> each.by() != peer && each.absent().isEmpty() == isBehindLinked)
+        // A lag dies out at so many hops, in case it has found a loop. No loop goes through a train.
+        List<Owed> toTell = owed.stream()
+                .filter(each ->
+                        each.by() != peer && (!peer.isDepot() || each.lag().hops() <= UpstreamLag.MAX_HOPS))
+                .toList();
+        boolean isBehindLinked = toTell.stream().anyMatch(each -> each.absent().isEmpty());
+        List<Owed> told = toTell.stream()
+                .filter(each -> each.absent().isEmpty() == isBehindLinked)
                 .limit(UpstreamLag.MOST_IN_A_HEARTBEAT)
                 .toList();
         return new Lags(
-                told.stream().map(Owed::lag).toList(),
+                told.stream()
+                        .map(Owed::lag)
+                        .map(lag -> new UpstreamLag(lag.witness(), Math.min(lag.hops(), UpstreamLag.MAX_HOPS)))
+                        .toList(),
                 told.stream().limit(1).flatMap(each -> each.absent().stream()).toList(),
                 isInTouch && !isBehindLinked);
     }

@@ -84,6 +84,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final SnapshotAcceptance snapshotAcceptance;
     private final PayloadPrefixes prefixes = new PayloadPrefixes();
     private final LinkTable table = new LinkTable();
+    private boolean dismissesTrains;
 
     /** Null on a train. */
     private final @Nullable FleetTracker fleetTracker;
@@ -230,7 +231,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     /** A depot that is about to stop confirms no more of its trains' writes, unless it is they that must keep its own. */
     public void dismissTrains() {
-        if (env.isDepot() && !around.isOnlyDepot(knownDepots)) {
+        dismissesTrains = env.isDepot() && !around.isOnlyDepot(knownDepots);
+        if (dismissesTrains) {
             table.links().stream()
                     .filter(link -> link.hello() != null && link.role() == Role.TRAIN)
                     .forEach(link -> link.drop("this replica is stopping"));
@@ -319,6 +321,8 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         depotSwitch.onGreeted(link);
         if (link.name().equals(env.name())) {
             link.drop(isSelf ? "it is this replica" : "it has the same name as this replica");
+        } else if (dismissesTrains && link.role() == Role.TRAIN) {
+            link.refuse(env.name() + " is stopping");
         }
         env.changed();
     }

@@ -7,8 +7,10 @@ import static tideline.sync.model.ReplicaState.CURRENT;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 
 /** A replica that has been told of a backlog is not current until it holds it, whatever becomes of the link. */
 class BacklogTest extends StateScript {
@@ -26,6 +28,38 @@ class BacklogTest extends StateScript {
         fleet.runFor(ofSeconds(15));
         stay(CATCHING_UP, ofSeconds(10), depots.get(1), depots.get(2), train);
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norDoesTheDepotBeyondForgetItWhenTheOneThatToldItHasGone() {
+        List<Machine> depots = addChain(4);
+        Machine train = fleet.addTrain("train-1", "depot-3");
+        fleet.converge();
+        cutShort(depots.get(0), depots.get(1));
+        fleet.runFor(ofSeconds(5));
+
+        depots.get(1).kill();
+        stay(CATCHING_UP, ofSeconds(30), depots.get(2), train);
+        depots.get(2).kill();
+        depots.get(2).start();
+        fleet.runFor(ofSeconds(10));
+        stay(CATCHING_UP, ofSeconds(10), depots.get(2), train);
+        finish();
+    }
+
+    /** The lag goes round the mesh until it has too many hops. */
+    @RepeatedTest(SEEDS)
+    void noTrainOfAMeshIsCurrentForAMomentOnceItsSourceHasGone() {
+        fleet.network().setUsualRoute(new NetworkRoute(10, 10_000, 64 * 1024));
+        List<Machine> depots = addDepots(5);
+        Machine[] trains = Stream.of(2, 3, 4, 5)
+                .map(number -> fleet.addTrain("train-" + number, "depot-" + number))
+                .toArray(Machine[]::new);
+        fleet.converge();
+        cutShort(depots.get(0), depots.get(1));
+        fleet.runFor(ofSeconds(2));
+
+        stay(CATCHING_UP, ofSeconds(30), trains);
     }
 
     @RepeatedTest(SEEDS)

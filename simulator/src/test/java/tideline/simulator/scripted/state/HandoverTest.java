@@ -90,6 +90,22 @@ class HandoverTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void itsTrainsMoveOnWhileADepotHandsOver() {
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        Runnable arrive = fleet.network().separate(train, depots.getLast());
+        become(CURRENT, train);
+        arrive.run();
+        depots.getLast().leaveRoomFor(0);
+        save(depots.getFirst(), 100);
+
+        depots.getFirst().loop().run(() -> depots.getFirst().replica().handOver(_ -> {}));
+        fleet.runFor(ofSeconds(4));
+
+        assertEquals("depot-2", sourceOf(train));
+    }
+
+    @RepeatedTest(SEEDS)
     void aTrainInATunnelStopsPromptlyAndSaysSo() {
         fleet.addDepot("depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");

@@ -2,6 +2,7 @@ package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tideline.sync.model.ReplicaState.CURRENT;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.util.List;
@@ -77,6 +78,38 @@ class RestoringTest extends StateScript {
 
         stay(RESTORING, BEYOND_RETENTION, hub);
         finish();
+    }
+
+    /** That is the runbook's first step in replacing a depot. */
+    @RepeatedTest(SEEDS)
+    void evenIfTheCertificateOfItsOldDiskHasBeenRevoked() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(2));
+        fleet.network().isolate(spoke);
+        hub.kill();
+        fleet.revoke(hub.certificate());
+        fleet.runFor(ofSeconds(2));
+
+        wipe(hub);
+
+        stay(RESTORING, ofSeconds(30), hub);
+        finish();
+    }
+
+    @RepeatedTest(10)
+    void aStalledDepotDoesNotKeepAnotherRestoring() {
+        List<Machine> depots = addDepots(4);
+        fleet.converge();
+        depots.get(0).leaveRoomFor(0);
+        keepWriting(depots.get(1), depots.get(2));
+        fleet.runFor(ofSeconds(20));
+
+        wipe(depots.get(3));
+
+        become(CURRENT, depots.get(3));
     }
 
     @RepeatedTest(SEEDS)
