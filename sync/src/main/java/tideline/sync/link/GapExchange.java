@@ -96,7 +96,9 @@ public final class GapExchange {
         awaitedByPeer.replaceAll((run, since) -> isReplaced.test(run) ? Math.min(since, nowMillis) : NOT_BACK);
         List<Run> over = awaitedByPeer.entrySet().stream()
                 .filter(entry -> isRetired.test(entry.getKey().name())
-                        || (isOwedNothing && entry.getValue() <= nowMillis - Heartbeat.SILENCE_MILLIS))
+                        || (isOwedNothing
+                                && toldAbsent.isEmpty()
+                                && entry.getValue() <= nowMillis - Heartbeat.SILENCE_MILLIS))
                 .map(Map.Entry::getKey)
                 .toList();
         if (!over.isEmpty()) {

@@ -16,7 +16,7 @@ public record Claim(Kind kind, Holder holder, ClockMap writes) {
         OWN,
         /** What its own disk says that it once held. */
         LOST,
-        /** What a depot said that it was owed by a third, and this depot lacks too. */
+        /** What a depot said that it was owed by a third, and this replica lacks too. */
         RELAYED;
 
         /** Whether it is a depot's backlog, at first or at second hand. */

@@ -168,7 +168,8 @@ public final class KnownGaps {
         if (lacked.isEmpty()) {
             remove(entry -> entry.is(Kind.RELAYED) && entry.isBy(depot.name()));
         } else {
-            onBacklog(Kind.RELAYED, depot, lacked);
+            // Any run of that depot can lift this, since it need not lose its disk to stop waiting.
+            onBacklog(Kind.RELAYED, new Holder(depot.name(), 0, depot.certificate()), lacked);
         }
     }
 

@@ -214,7 +214,7 @@ public final class ReplicaStateTracker {
                 if (heard.takeBacklog(each.heardMillis()) instanceof ClockMap backlog && !each.isSuperseded()) {
                     gaps.onBacklog(Kind.BACKLOG, each.holder(), backlog);
                 }
-                if (env.isDepot() && heard.takeRelayed() instanceof ClockMap lacked && !each.isSuperseded()) {
+                if (heard.takeRelayed() instanceof ClockMap lacked && !each.isSuperseded()) {
                     gaps.onRelayed(each.holder(), lacked);
                 }
             }

@@ -47,6 +47,27 @@ class BacklogTest extends StateScript {
         finish();
     }
 
+    @RepeatedTest(SEEDS)
+    void norDoesATrainThatMovesOn() {
+        List<Machine> depots = addChain(4);
+        Machine train = fleet.addTrain("train-1", "depot-2", "depot-4");
+        fleet.converge();
+        Runnable arrive = fleet.network().separate(train, depots.get(3));
+        fleet.network().separate(depots.get(1), depots.get(2));
+        fleet.runFor(ofSeconds(15));
+        depots.get(1).leaveRoomFor(0);
+        saveBacklog(depots.get(0));
+        fleet.runFor(ofSeconds(10));
+
+        fleet.network().separate(train, depots.get(1));
+        arrive.run();
+        fleet.runUntil(() -> sourceOf(train).equals("depot-4"));
+        fleet.runFor(ofSeconds(1));
+
+        stay(CATCHING_UP, ofSeconds(30), train);
+        finish();
+    }
+
     /** The lag goes round the mesh until it has too many hops. */
     @RepeatedTest(SEEDS)
     void noTrainOfAMeshIsCurrentForAMomentOnceItsSourceHasGone() {
