@@ -12,6 +12,8 @@ public final class MetadataSaver {
     private static final long LAZY_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 1_000;
 
+    private static final int MOST_SAVING = 3;
+
     private final Environment env;
     private final Supplier<ReplicaMetadata> current;
     private final LongSupplier revision;
@@ -19,7 +21,8 @@ public final class MetadataSaver {
     private long savedRevision;
     private ClockMap lastConfirmed = ClockMap.EMPTY;
     private long triedMillis;
-    private boolean saving;
+    private long startedRevision;
+    private int saving;
     private boolean failed;
 
     /** @param revision of the gaps, which starts at 0 */
@@ -47,7 +50,9 @@ public final class MetadataSaver {
 
     public void saveIfDue() {
         long sinceMillis = env.nowMillis() - triedMillis;
-        if (saving || (failed && sinceMillis < RETRY_MILLIS)) {
+        // A new claim must be on the lane before its backlog's first block is, so it does not wait for a save to end.
+        int mostSaving = revision.getAsLong() == startedRevision ? 1 : MOST_SAVING;
+        if (saving >= mostSaving || (failed && sinceMillis < RETRY_MILLIS)) {
             return;
         }
         ReplicaMetadata metadata = current.get();
@@ -55,11 +60,12 @@ public final class MetadataSaver {
         lastConfirmed = metadata.confirmed();
         if (isUrgent(metadata, atRest) || (sinceMillis >= LAZY_MILLIS && !metadata.equals(saved))) {
             long savingRevision = revision.getAsLong();
-            saving = true;
+            startedRevision = savingRevision;
+            saving++;
             triedMillis = env.nowMillis();
             Runnable save = () -> metadata.save(env.storage().disk());
             env.runRetryable(Lane.COMMIT, "saving the metadata", save, done -> {
-                saving = false;
+                saving--;
                 failed = !done;
                 saved = done ? metadata : saved;
                 savedRevision = done ? savingRevision : savedRevision;

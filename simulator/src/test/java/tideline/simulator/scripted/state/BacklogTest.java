@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.host.Lane;
 
 /** A replica that has been told of a backlog is not current until it holds it, whatever becomes of the link. */
 class BacklogTest extends StateScript {
@@ -66,6 +67,31 @@ class BacklogTest extends StateScript {
 
         stay(CATCHING_UP, ofSeconds(30), train);
         finish();
+    }
+
+    @RepeatedTest(20)
+    void aBacklogIsOnDiskBeforeItsFirstWriteIs() {
+        List<Machine> depots = addDepots(3);
+        Machine source = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable arrive = fleet.network().separate(train, depots.get(1));
+        depots.subList(1, 3).forEach(other -> fleet.network().separate(source, other));
+        Runnable exit = fleet.network().separate(train, source);
+        fleet.runFor(ofSeconds(12));
+        saveBacklog(source);
+        train.slowDown(Lane.COMMIT, 300);
+        fleet.network().setRoute(train, source, NetworkRoute.slow(20));
+        exit.run();
+        fleet.runUntil(() -> !train.held().isEmpty());
+
+        fleet.network().separate(train, source);
+        train.cutPower();
+        train.start();
+        arrive.run();
+        fleet.runFor(ofSeconds(10));
+
+        assertEquals(CATCHING_UP, train.state(), fleet::toString);
     }
 
     /** The lag goes round the mesh until it has too many hops. */
