@@ -1,6 +1,6 @@
 # L1. `status --until-synced` passes on the only copy, and the runbook then wipes it
 
-Status: open
+Status: mended
 
 Scripts: `until-synced-passes-on-the-only-copy`
 
@@ -12,15 +12,15 @@ Retire a train, then replace its depot, both by the runbook: 8,001 confirmed rec
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+The command went by `unsent_writes`, which counts only a replica's own writes, and takes any peer's word.
 
 ## Mend
 
-Not tried yet.
+The status has `handed_over_ago_millis`: all that the replica held so long ago is on a linked depot, or for a fleet's only depot on a train. `Handover` notes what is held at each call, and tests those moments later. The command passes once such a moment lies after its own start, the replica is `current`, and nothing waits in `salvage/`.
 
 ## Test
 
-None yet but its scripts.
+Three cases of `HandoverTest` failed with the test of a moment switched off. `StatusCommandTest` covers the command. The script passes in its modes `depot`, `train` and `neighbour`.
 
 ## Attack
 
@@ -28,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A lone depot with records and no linked train never passes. Nor does a replica of an older release, when this command asks it. Two more fields in the status.

@@ -1,8 +1,8 @@
 # L12. A depot refuses a train's only copies for six hours
 
-Status: open
+Status: partly mended
 
-Scripts: `depot-refuses-a-trains-only-copies`
+Scripts: `only-copies-wait-behind-a-slow-fellow`
 
 ## How it showed
 
@@ -11,15 +11,18 @@ One absent depot of 60, or one mistyped `--peer`, is enough (`SnapshotAcceptance
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A depot waited a whole retention for an absent fellow, or for an address that had never answered, in the hope of a delta.
 
 ## Mend
 
-Not tried yet.
+It waits 25 s, counted over all that train's links. A depot with fellows offers a compacted transfer only of writes that another depot is known to hold, but for the last two or three seconds' while one is linked.
+
+**What is left.** A depot that is still taking a *linked* fellow's backlog takes no snapshot from a train until that is over, which on a thin link was 457 s. Nothing is lost unless that train is. Dropping the wait would make every depot that returns from an outage take a snapshot, and force one on the fleet.
+The depot must learn whether the fellow's map covers the train's *cutoff*, which no message says, and it may lack the lineage to compare their maps. A message for that has yet to be tried.
 
 ## Test
 
-None yet but its scripts.
+`AbsentFellowTest.aTrainsOnlyCopies…` and `evenIfNoLink…`, and `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…`, failed on the code before the mend. `depot-refuses-a-trains-only-copies` passes in its modes `lost`, `typo` and `compacted`.
 
 ## Attack
 
@@ -27,4 +30,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.

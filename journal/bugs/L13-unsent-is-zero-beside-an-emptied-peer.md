@@ -1,6 +1,6 @@
 # L13. `unsent_writes` stays 0 when the only peer that confirmed comes back empty
 
-Status: open
+Status: mended
 
 Scripts: `unsent-is-zero-beside-an-emptied-peer`
 
@@ -10,15 +10,15 @@ Scripts: `unsent-is-zero-beside-an-emptied-peer`
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Only a depot's handshake took a confirmation back, and a link to an earlier run of it then confirmed everything again.
 
 ## Mend
 
-Not tried yet.
+A depot remembers which peer confirmed what, and saves one that confirmed it all. A train that links without what it may have confirmed takes that back. A link that a later one of the same name has superseded confirms nothing again.
 
 ## Test
 
-None yet but its scripts.
+`UnsentWritesTest.soAreThoseThatItsOnlyTrainHasLost` and `andThoseOfAFellow…` failed on the code before the mend. The script passes in its modes `train` and `fellow`.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A small map for each peer, on a depot, and one name in `memo`.

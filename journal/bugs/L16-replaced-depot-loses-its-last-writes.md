@@ -1,6 +1,6 @@
 # L16. "Replacing a depot", done word for word, loses its last writes
 
-Status: open
+Status: mended
 
 Scripts: `replaced-depot-loses-its-last-writes`
 
@@ -12,15 +12,15 @@ Its own clients write after `--until-synced` has passed, and `Replica.stop` drop
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A stop dropped the links at once.
 
 ## Mend
 
-Not tried yet.
+A clean stop closes the port for clients, turns trains away if another depot is known, and waits up to 15 s until that depot has all that it holds. It does not wait if no such peer is answering. It logs `handed over` or `not handed over`, and the runbook now says to look for that before any wipe. The exit code is 0 either way.
 
 ## Test
 
-None yet but its scripts.
+`RunbookIT` replaces a depot and a train, goes back by way of a backup, and retires a train and a depot, while every replica's clients write. With the handover switched off it lost confirmed writes, and two cases of `HandoverTest` failed. The runbook's other procedures wipe no disk, and are not in it. The script passes.
 
 ## Attack
 
@@ -28,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A stop takes a round trip longer, and up to 15 s beside a peer that is slow or full.

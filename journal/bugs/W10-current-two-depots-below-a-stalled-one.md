@@ -1,6 +1,6 @@
 # W10. `current` two depots below a stalled one
 
-Status: open
+Status: mended
 
 Scripts: `current-two-depots-below-a-stalled-one`
 
@@ -12,15 +12,15 @@ The simulator missed W3 to W10 because it holds `current` only against what was 
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A depot that held a lag's one witness took itself to hold the backlog.
 
 ## Mend
 
-Not tried yet.
+A depot whose lag has lasted a second sends its fellows a map of what it is late for, every 2 s. One that lacks any of that passes the lag on, and one that holds it all does not.
 
 ## Test
 
-None yet but its scripts.
+`BacklogTest.holdingTheOneWriteThatAStalledDepotNames…` failed on the code before the mend. `oneStalledDepotDoesNotMarkTheTrainsOfAWholeMesh` tests the trap. The script passes.
 
 ## Attack
 
@@ -28,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+That map, to each fellow, while a depot is behind. A depot of protocol version 2 or 3 neither sends nor takes it, so the bug remains at or below one.

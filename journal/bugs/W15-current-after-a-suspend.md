@@ -1,6 +1,6 @@
 # W15. After a suspend, `current` for 8 s, "as of 1 s ago"
 
-Status: open
+Status: mended
 
 Scripts: `current-after-a-suspend`
 
@@ -10,15 +10,15 @@ After a suspend, `current` for 8 s, "as of 1 s ago". `current-after-a-suspend`. 
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Silence was timed by the monotonic clock alone.
 
 ## Mend
 
-Not tried yet.
+`SleepDetector` notices when the wall clock has gained 2 s on it. Every reader then takes the links for silent at once, and the next tick ends them.
 
 ## Test
 
-None yet but its scripts.
+`OfflineTest.aTrainThatWakesOutOfReach…` failed with the detector switched off. The script passes in both modes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A wall clock that is set forward by 2 s or more ends that replica's links once. One more reading of the clocks for each answer. A freeze in which both clocks stand still is not noticed.

@@ -1,8 +1,8 @@
 # W16. An old disk answers with replaced values until a peer tells it that it is old
 
-Status: open
+Status: partly mended
 
-Scripts: `check-history`
+Scripts: `rolled-back-image-answers-with-replaced-values`
 
 ## How it showed
 
@@ -11,15 +11,17 @@ A rolled-back image cannot be told from a restart, so that part has no fix. A fo
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Nothing in a folder said where it had been written.
 
 ## Mend
 
-Not tried yet.
+`log/place` holds its own inode and time of birth, and is made anew at each start, stop and minute. A folder in which it does not fit starts as `restoring`. Only file systems that are known to keep these stable are judged.
+
+**No fix is possible for an image that is rolled back.** Its every byte, inode and time is what a replica would find that had been switched off since the image was taken. That one must answer in a tunnel (promise 3), and so this one does.
 
 ## Test
 
-None yet but its scripts.
+Two cases of `CopyDetectorTest` failed with the detector switched off. `rolled-back-image-answers-with-replaced-values` shows what is left.
 
 ## Attack
 
@@ -27,4 +29,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A new file, and one small synced write a minute. A folder that is moved to another file system is `restoring` until it has caught up, and on a lone depot with no train that takes `accept-loss`.

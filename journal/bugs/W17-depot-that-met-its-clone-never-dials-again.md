@@ -1,6 +1,6 @@
 # W17. A depot that once hears its own name at a peer's address never dials it again
 
-Status: open
+Status: mended
 
 Scripts: `depot-that-met-its-clone-never-dials-again`
 
@@ -11,15 +11,15 @@ A depot that once hears its own name at a peer's address never dials it again, a
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+An address was taken for the replica's own by the name that answered, and for good.
 
 ## Mend
 
-Not tried yet.
+It is so only if the greeting has this run's instance, and is dialled again every 30 s. A namesake counts as a peer that has yet to answer.
 
 ## Test
 
-None yet but its scripts.
+`OfflineTest.aDepotThatHasMetItsNamesake…` failed on the code before the mend. `depotsThatShareOneListOfPeers…` tests the trap. The script passes.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A replica that lists itself greets itself every 30 s.

@@ -1,6 +1,6 @@
 # W3. `current` after half a catch-up
 
-Status: open
+Status: mended
 
 Scripts: `current-after-half-a-catch-up`
 
@@ -11,15 +11,16 @@ Two depots and a train say `current` and 404 with 4,001 of 8,002 records, once t
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+What a peer had announced was kept in its session, and went with the link.
 
 ## Mend
 
-Not tried yet.
+A depot's map at the handshake, and any later one that fell due while it was heard, is saved in [the account of gaps](../known-gaps.md). A late train is told what a position stood for. A depot goes on announcing such a backlog, and whoever shares that lag for 2 s saves it too. A new claim is on the commit lane before its backlog's first block.
+What can still be forgotten is in [limits.md](../../docs/limits.md): about the last 2 s of what fell overdue on a train, all but one write of a backlog that a train heard of at second hand, and whatever a full disk could not save before a restart.
 
 ## Test
 
-None yet but its scripts.
+Three cases of `BacklogTest` failed on the code before the mend. The four for relayed backlogs, a mesh and a power cut follow an attacker's cases, which failed on the first mend. `WaysOutTest` and `BacklogTest.aDepotThatDiesUnderLoad…` test the opposite fault. `StateAudit` holds every random run to it. The script passes in its modes `island` and `train`.
 
 ## Attack
 
@@ -27,4 +28,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map every 2 s to a late train. Protocol version 4, and more fields at the end of `memo`.

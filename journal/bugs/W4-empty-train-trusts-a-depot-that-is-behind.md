@@ -1,6 +1,6 @@
 # W4. An empty train takes the word of a depot that says it is behind or offline
 
-Status: open
+Status: mended
 
 Scripts: `empty-train-trusts-a-depot-that-is-behind`
 
@@ -11,15 +11,15 @@ An empty train takes the word of a depot that says it is behind or offline, and 
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Any map of a depot that was not restoring counted as its word.
 
 ## Mend
 
-Not tried yet.
+A depot marks its maps as no word while it is offline, or behind a linked depot other than the asker, and sends a fresh one when that ends. The asker also checks its last heartbeat, for older depots. A lag that was shared over a stream now ends once the `Overdue` map is held, or one stalled depot would keep others from giving their word.
 
 ## Test
 
-None yet but its scripts.
+`RestoringTest.anEmptyTrainDoesNotTakeTheWordOfADepotThatIsBehind` and `norOfOneThatIsOffline` failed on the code before the mend. `aStalledDepotDoesNotKeepAnotherRestoring` follows an attacker's case. The script passes in its modes `behind` and `offline`.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A new train stays `restoring` at a depot that is cut off or behind. With two depots of which one is dead, that lasts until the dead one is retired.

@@ -1,6 +1,6 @@
 # W5. A depot with no `--peer` is `current` on an empty, old or restored disk
 
-Status: open
+Status: mended
 
 Scripts: `lone-depot-denies-records-after-losing-its-disk`, `restored-hub-says-current-at-once`
 
@@ -11,15 +11,15 @@ A depot with no `--peer` is `current` on an empty, old or restored disk, and vou
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A depot with no `--peer` took itself for a new fleet at every start, and ignored a peer that showed it to be old.
 
 ## Mend
 
-Not tried yet.
+Only `--new-fleet` founds a fleet. Without it the depot needs a sound depot's word, or a sound train's once every depot that its folder or a train names is in reach. Own writes that a peer holds, and what a train had when it linked, are saved in [the account of gaps](../known-gaps.md). A train keeps the depots' names although the depot that gave them is revoked.
 
 ## Test
 
-None yet but its scripts.
+`RestoringTest.aLoneDepotOnANewDisk…` and `aHubOnANewDisk…` failed on the code before the mend. The simulator no longer excuses such a depot. `lone-depot-denies-records-after-losing-its-disk` passes in its modes `empty`, `old` and `hub`, and so does `restored-hub-says-current-at-once`.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A new fleet needs the flag. A lone depot on a new or restored disk stays `restoring` until a sound train links, or `accept-loss`. One that lists an address at which nothing ever answers needs that taken out of its peers. It still cannot know of writes that only an absent train holds, if another train gives its word first.

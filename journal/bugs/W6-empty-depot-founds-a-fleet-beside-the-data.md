@@ -1,6 +1,6 @@
 # W6. An empty depot founds a new fleet while it is being sent the old one's data
 
-Status: open
+Status: mended
 
 Scripts: `empty-depot-founds-a-fleet-beside-the-data`
 
@@ -11,15 +11,15 @@ An empty depot founds a new fleet while it is being sent the old one's data. `em
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A fleet was founded once every depot in reach was restoring, whatever they or their trains held.
 
 ## Mend
 
-Not tried yet.
+Founding also needs `--new-fleet`, and all that each linked replica had when its link came up. The flag is remembered until then.
 
 ## Test
 
-None yet but its scripts.
+`RestoringTest.emptyDepotsFoundNoFleetBesideATrainThatHasTheData` failed on the code before the mend. `WaysOutTest.aNewFleetStartsWithTheFlagOnOneDepot…` founds a fleet that already takes writes. The script passes in its modes `backup` and `train`.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+When every depot has lost its disk and no train is sound, an operator must run `accept-loss`. Depots of older releases still found a fleet unasked.

@@ -1,6 +1,6 @@
 # W7. A train is `current` at a depot that is `offline`
 
-Status: open
+Status: mended
 
 Scripts: `train-is-current-at-an-offline-depot`, `hub-forgets-that-it-is-cut-off`
 
@@ -11,15 +11,15 @@ A train is `current` at a depot that is `offline`, also with no link cut, after 
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A train ignored `offline` and `cutOff` in its depot's heartbeats. A depot that only others dial was never `offline`, and forgot its fellows after a retention.
 
 ## Mend
 
-Not tried yet.
+A depot is `offline` without a link to any peer or fellow, until that link's first heartbeat. Its trains are too, and older ones are sent a lag. Fellows are kept until they are retired or revoked, and a retired depot is no longer a peer.
 
 ## Test
 
-None yet but its scripts.
+`OfflineTest.aTrainAtAnOfflineDepot…` and `aHubRemembersItsFellows…` failed on the code before the mend. `train-is-current-at-an-offline-depot` passes in its modes `cut-off` and `paused`, and so does `hub-forgets-that-it-is-cut-off`.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+`wait_for=current` and `--until-synced` fail at the survivor of two depots, and on its trains, until the other is back or retired.

@@ -1,6 +1,6 @@
 # W8. A wiped train denies its own confirmed write, which its neighbour has just told it of
 
-Status: open
+Status: mended
 
 Scripts: `wiped-train-denies-a-write-that-its-neighbour-holds`
 
@@ -10,15 +10,15 @@ A wiped train denies its own confirmed write, which its neighbour has just told 
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Only a flag said that the disk was old, and any depot's word cleared it.
 
 ## Mend
 
-Not tried yet.
+The own writes that a handshake shows are saved in [the account of gaps](../known-gaps.md), with who holds them. The replica is `restoring` until it has them, or that peer is back without them, retired or revoked.
 
 ## Test
 
-None yet but its scripts.
+`RestoringTest.aWipedTrainWaitsAcrossARestart…` failed on the code before the mend. `LinkFuzzTest` requires that no impostor's claim outlasts its revocation. The script passes.
 
 ## Attack
 
@@ -26,4 +26,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A stolen train can keep a peer `restoring` until it is revoked.

@@ -1,6 +1,6 @@
 # W9. `current` and 404 each time an idle graft is pruned
 
-Status: open
+Status: mended
 
 Scripts: `current-each-time-a-graft-is-pruned`
 
@@ -11,15 +11,15 @@ A lag counts only on a streaming link. Not pruning passes this script, but the s
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A lag counted only on a streaming link, and an idle graft was pruned.
 
 ## Mend
 
-Not tried yet.
+A named lag counts on a standby link too, if this depot lacks its witness, and lasts until the write is here or the peer turns out not to have it. A graft into another tree stays while that peer has lags.
 
 ## Test
 
-None yet but its scripts.
+`BacklogTest.aDepotInAnotherTreeStaysCatchingUpWhileNothingArrives` failed on the code before the mend. `FreshnessAudit` now runs in every random run. The script passes.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+A depot sends its standby peers a map when a lag of a second or more ends.
