@@ -13,6 +13,8 @@ Promise 4 is about a fleet whose writes have stopped, and all three pass that ch
 **Any damage to `replica.properties` prevents a start.** True, and mended with [C2](bugs/C2-unreadable-log-sector-stops-depot.md): a checksummed copy stands in for it (`StartupTest.aRottenIdentityIsWrittenAgainFromItsCopy`).
 Damage that turns its format into another number still does, since that is how a later release's folder looks.
 
+**A depot that is seeded from a fellow's backup lists itself as absent.** Its folder did name it among its own fellows. `KnownDepots` now leaves its own name out (`WaysOutTest.aDepotThatWasSeededFromAFellowDoesNotWaitForItself`).
+
 ## Not settled yet
 
 - One of three chaos runs with a 3 MB log, chains of snapshots and busy cores was not current 90 s after healing.
@@ -20,5 +22,4 @@ Damage that turns its format into another number still does, since that is how a
 - `{"severity":{"toString":0}}` makes the crews' `severityOf` throw.
 - Each piece of a whole snapshot resends the whole lineage. A tail is never compacted, and may not fit the disk. The log's index takes heap for each segment, in no share.
 - A stalled stream can decay `LinkMeter.capacity` until a quoted wait is rejected as malformed.
-- A depot that is seeded from a fellow's backup lists itself as absent.
 - An index and a model disagreed twice in 13,700 queries, while writes went on. The planted bug `store-index-kills-the-dead` escapes the audit.

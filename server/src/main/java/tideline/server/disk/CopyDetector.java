@@ -34,9 +34,8 @@ public record CopyDetector(Path log) {
             if (!STABLE_FILE_SYSTEMS.contains(fileSystem)) {
                 return false;
             }
-            return birthNanos != NO_BIRTH && saved.birthNanos != NO_BIRTH
-                    ? birthNanos != saved.birthNanos
-                    : (inode != saved.inode && !fileSystem.equals("overlay"));
+            boolean hasBirths = birthNanos != NO_BIRTH && saved.birthNanos != NO_BIRTH;
+            return hasBirths ? birthNanos != saved.birthNanos : (inode != saved.inode && !fileSystem.equals("overlay"));
         }
     }
 

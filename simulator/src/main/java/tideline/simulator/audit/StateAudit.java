@@ -95,7 +95,9 @@ public final class StateAudit {
         }
         links.removeIf(PeerClaims::hasEnded);
         if (state == ReplicaState.CURRENT || state == ReplicaState.CATCHING_UP) {
-            boolean isAlone = retired.containsAll(fellows);
+            boolean isAlone = settings.role() == Role.DEPOT
+                    ? retired.containsAll(fellows)
+                    : settings.peers().isEmpty();
             Violation.unless(linkedToDepot || isAlone, "it says %s while it is cut off from the depots", state);
         }
         if (state != ReplicaState.RESTORING) {

@@ -12,6 +12,7 @@ import tideline.sync.model.ReplicaState;
 
 /** The checks that end a run: promise 4, and what should follow it. */
 public record Convergence(Fleet fleet) {
+    private static final String DIFFER = "replicas differ";
     private static final Duration PROMISED = Duration.ofSeconds(60);
     private static final Duration SETTLING = Duration.ofSeconds(12);
 
@@ -26,9 +27,14 @@ public record Convergence(Fleet fleet) {
     /** @param hasHelped asked all the while, and the minute begins again if an operator has had to step in */
     public void require(BooleanSupplier hasHelped) {
         long deadline = fleet.nowMillis() + PROMISED.toMillis();
+        long dataDeadline = deadline;
         for (Optional<String> problem = unsettled(); problem.isPresent(); problem = unsettled()) {
+            // Promise 4 has no operator in it, so only the states may wait for one.
+            boolean differ = problem.get().equals(DIFFER);
+            Violation.unless(
+                    !differ || fleet.nowMillis() < dataDeadline, "a minute after healing, %s:%n%s", DIFFER, fleet);
             Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
-            deadline = hasHelped.getAsBoolean() ? fleet.nowMillis() + PROMISED.toMillis() : deadline;
+            deadline = !differ && hasHelped.getAsBoolean() ? fleet.nowMillis() + PROMISED.toMillis() : deadline;
             fleet.runFor(Duration.ofMillis(250));
         }
         WriteSet all = survivingWrites();
@@ -66,7 +72,7 @@ public record Convergence(Fleet fleet) {
         WriteSet all = survivingWrites();
         if (!fleet.machines().stream()
                 .allMatch(machine -> machine.isUp() && machine.shown().equals(all))) {
-            return Optional.of("replicas differ");
+            return Optional.of(DIFFER);
         }
         if (!allSayCurrent()) {
             return Optional.of("not all say current");

@@ -1,5 +1,7 @@
 package tideline.simulator.scripted.link;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
@@ -59,6 +61,16 @@ class LinkFuzzTest {
             // Whatever it was told of the fleet, it must still be able to describe it.
             depot.status();
         }
+
+        // Only the states may wait for the revocation: the writes must flow without it.
+        fleet.clients().write(depot, 1);
+        fleet.endFaults();
+        long deadline = fleet.nowMillis() + 60_000;
+        fleet.runUntil(() -> fleet.clients().allAnswered()
+                && Stream.of(depot, train)
+                        .allMatch(machine -> machine.isUp()
+                                && machine.shown().containsAll(fleet.clients().saved())));
+        assertTrue(fleet.nowMillis() <= deadline, fleet::toString);
 
         // What it claimed is waited for, as an honest peer's would be, but not beyond this.
         fleet.revoke(Impostor.CERTIFICATE);
