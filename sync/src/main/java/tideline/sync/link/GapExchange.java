@@ -97,7 +97,7 @@ public final class GapExchange {
         List<Run> over = awaitedByPeer.entrySet().stream()
                 .filter(entry -> isRetired.test(entry.getKey().name())
                         || (isOwedNothing
-                                && toldAbsent.isEmpty()
+                                && isBeyondDoubt(entry.getKey())
                                 && entry.getValue() <= nowMillis - Heartbeat.SILENCE_MILLIS))
                 .map(Map.Entry::getKey)
                 .toList();
@@ -107,6 +107,14 @@ public final class GapExchange {
             over.forEach(run -> send(new LetOff(run)));
             over.forEach(awaitedByPeer::remove);
         }
+    }
+
+    /**
+     * A depot that is itself waiting for an absent one may be waiting for this very run. That does not count against a relayed
+     * lag, which names no run, or two depots that had each relayed one to the other would wait for ever.
+     */
+    private boolean isBeyondDoubt(Run run) {
+        return toldAbsent.isEmpty() || run.instance() == 0;
     }
 
     private boolean send(Message news) {

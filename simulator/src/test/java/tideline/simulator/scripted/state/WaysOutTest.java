@@ -116,6 +116,21 @@ class WaysOutTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
+    void evenOfTwoDepotsThatToldEachOtherOfItAndHaveSinceLostTheirLink() {
+        List<Machine> depots = addDepots(5);
+        fleet.converge();
+        cutShort(depots.get(0), depots.get(1));
+        fleet.scrap(depots.get(0));
+        fleet.runFor(ofSeconds(20));
+        fleet.network().separate(depots.get(2), depots.get(3));
+        fleet.runFor(ofSeconds(15));
+
+        fleet.retire("depot-1", depots.get(4));
+
+        become(CURRENT, fleet.machines().toArray(Machine[]::new));
+    }
+
+    @RepeatedTest(SEEDS)
     void aRetiredDepotIsNoLongerAPeerEvenAfterARestart() {
         List<Machine> depots = addDepots(2);
         Machine survivor = depots.getLast();
