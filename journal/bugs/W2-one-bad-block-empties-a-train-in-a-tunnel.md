@@ -1,8 +1,8 @@
 # W2. One bad block empties a train in a tunnel
 
-Status: mended
+Status: partly mended
 
-Scripts: `one-bad-block-empties-a-train-in-a-tunnel`
+Scripts: `store-is-given-up-where-restoring-cannot-end`
 
 ## How it showed
 
@@ -15,13 +15,18 @@ Whatever met a bad block stopped the replica to have its store replaced, whether
 
 ## Mend
 
-Damage is only noted (`StoreHealth`), and fails the read, the `keep` write or the snapshot that met it. `StoreReplacement` alone gives a store up: once the log, read through, or a linked peer holds all of it. That peer must not have said that its own store is damaged (`StoreUnsound`).
+Damage is only noted (`StoreHealth`), and fails the read, the `keep` write or the snapshot that met it. `StoreReplacement` alone gives a store up: once the log, read through, or the linked peers between them hold all of it. A peer that has said that its own store is damaged (`StoreUnsound`) does not count, here or for `--until-synced`. The first form wanted one peer to hold it all, and a depot and two trains then waited for each other for ever.
 The clients' port stays open across the restart (`ClientPort`), and connections in use end with their next answer. A compaction that meets the block no longer stops flushes (see C24).
 A store also opens around a table whose end is damaged or refused. It still cannot open, and is set aside at once, if the damage is to its MANIFEST or its newest label, or a table is missing. A train in a tunnel is then `restoring`, and gives 503.
 
+**What is left,** with no time to try:
+
+- A store is given up even where no depot can then end the restoring, such as beside the survivor of two depots. The records come back, but reads get 503 until the other depot does, or `accept-loss`. It should wait for a depot whose word counts.
+- A damaged store that holds writes which are in no log and on no linked peer is never replaced, and no snapshot gets past its bad block. So peers that need one wait for an operator to create `store/DAMAGED`, and the status does not say so. No script shows this.
+
 ## Test
 
-`StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once, and `aTableThatCannotEvenBeOpened…` without its mend. `StoreReplacementTest`. The script passes, also with `--control`.
+`StoreFaultTest.onlyTheCallsThatNeedTheBlockFail…` failed when the store was given up at once, and `aTableThatCannotEvenBeOpened…` without its mend. `StoreReplacementTest`, whose `peersThatHoldItAllOnlyBetweenThemAreEnough` failed without its mend. The check in `--until-synced` has no ordinary test yet; an attacker's script for it passes. `one-bad-block-empties-a-train-in-a-tunnel` passes, also with `--control`.
 
 ## Attack
 

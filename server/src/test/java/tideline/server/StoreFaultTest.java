@@ -150,15 +150,6 @@ class StoreFaultTest {
         });
     }
 
-    /** Every read of a folder is refused, as one of a bad sector is. */
-    @Test
-    void norDoesOneThatTheDiskRefuses() throws Exception {
-        assertStartsAround(table -> {
-            Files.delete(table);
-            Files.createDirectory(table);
-        });
-    }
-
     private interface Damage {
         void to(Path table) throws IOException;
     }

@@ -108,6 +108,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private boolean wanted;
 
     private boolean superseded;
+    private boolean hasUnsoundStore;
 
     /** The count of {@link Confirmations#reopenings} when the peer's map was last held against them. */
     private long reopeningsSeen;
@@ -259,7 +260,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                     told.sendMap(false);
                 }
             }
-            case Comparison comparison -> owner.onComparison(link, comparison);
+            case Comparison comparison -> {
+                hasUnsoundStore |= comparison instanceof Message.StoreUnsound;
+                owner.onComparison(link, comparison);
+            }
             case MapAnnouncement announcement -> {
                 heard.on(announcement);
                 notePeerHolds(announcement);
@@ -453,6 +457,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
     private long dueMillis() {
         return heard.dueMillis(isJudgedAsStreaming(), heardMillis());
+    }
+
+    /** Whether the peer has said that its store is damaged, so that it may hold writes which it cannot read. */
+    public boolean hasUnsoundStore() {
+        return hasUnsoundStore;
     }
 
     private boolean isOwnDepot() {

@@ -1,6 +1,7 @@
 package tideline.sync.scrub;
 
 import java.util.List;
+import java.util.function.Predicate;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -26,8 +27,11 @@ public final class Scrubber {
 
         List<Peer> allButNeighbours();
 
-        /** Those that hold every write which has left the log, or cannot be read there. */
-        List<Peer> holdingCutoff();
+        /**
+         * Whether these hold, between them, every write which has left the log or cannot be read there. No one of them may
+         * ever hold it all, since that could take a snapshot from the damaged store.
+         */
+        boolean holdCutoff(Predicate<Peer> counts);
     }
 
     /** Progress is saved whenever the scrub could have taken this many steps: about every two minutes. */
@@ -77,7 +81,7 @@ public final class Scrubber {
     }
 
     public void tick(ReplicaState state, Peers peers) {
-        replacement.tick(peers::allButNeighbours, peers::holdingCutoff);
+        replacement.tick(peers::allButNeighbours, peers::holdCutoff);
         if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
             server.tick();
         }

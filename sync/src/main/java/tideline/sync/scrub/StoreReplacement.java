@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
@@ -39,8 +40,8 @@ final class StoreReplacement {
         this.env = env;
     }
 
-    /** @param holdingCutoff those of the linked peers that hold all which the log cannot give */
-    void tick(Supplier<List<Peer>> linked, Supplier<List<Peer>> holdingCutoff) {
+    /** @param holdCutoff whether some of the linked peers hold, between them, all which the log cannot give */
+    void tick(Supplier<List<Peer>> linked, Predicate<Predicate<Peer>> holdCutoff) {
         if (!(env.storeHealth().damage() instanceof StoreDamagedException damage)) {
             return;
         }
@@ -51,8 +52,7 @@ final class StoreReplacement {
         }
         if (env.storeHealth().isLasting()) {
             linked.get().forEach(this::tell);
-            boolean canBeRefilled = env.log().servable().oldest().isEmpty()
-                    || holdingCutoff.get().stream().anyMatch(this::seemsSound);
+            boolean canBeRefilled = env.log().servable().oldest().isEmpty() || holdCutoff.test(this::seemsSound);
             phase = switch (phase) {
                 case WAITING -> canBeRefilled ? checkLog() : phase;
                 case LOG_CHECKED -> canBeRefilled ? giveUp(problem) : Phase.WAITING;

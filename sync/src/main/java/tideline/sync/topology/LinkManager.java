@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
@@ -256,14 +257,15 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     /** A train and its depot exchange maps only when they meet. After that, it is the stream that tells. */
     @Override
-    public List<Peer> holdingCutoff() {
+    public boolean holdCutoff(Predicate<Peer> counts) {
         long soundFrom = env.log().soundFrom();
-        ClockMap cutoff = env.log().servable().oldest();
-        return table.withoutNeighbours().stream()
-                .filter(session -> session.heldByPeer().covers(cutoff)
-                        || session.outbound().isConfirmedThrough(soundFrom))
-                .<Peer>map(Session::link)
+        List<Session> sessions = table.withoutNeighbours().stream()
+                .filter(session -> counts.test(session.link()))
                 .toList();
+        List<CausalContext> held = sessions.stream().map(Session::heldByPeer).toList();
+        return sessions.stream().anyMatch(session -> session.outbound().isConfirmedThrough(soundFrom))
+                || env.log().servable().oldest().heads().stream()
+                        .allMatch(head -> held.stream().anyMatch(each -> each.covers(head)));
     }
 
     @Override

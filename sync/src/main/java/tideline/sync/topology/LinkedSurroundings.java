@@ -72,6 +72,7 @@ record LinkedSurroundings(
         boolean takesTrains = isOnlyDepot(depots);
         return linked().stream()
                 .filter(session -> !session.isSuperseded() && (takesTrains || session.isDepot()))
+                .filter(session -> !session.hasUnsoundStore())
                 .toList();
     }
 

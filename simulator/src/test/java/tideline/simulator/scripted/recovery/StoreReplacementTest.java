@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.store.api.StoreDamagedException;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 
 /** The logs no longer reach back, so only a peer can refill a store. */
@@ -56,5 +58,31 @@ class StoreReplacementTest extends Script {
             fleet.runFor(ofSeconds(1));
         }
         assertTrue(wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void peersThatHoldItAllOnlyBetweenThemAreEnough() {
+        Machine other = fleet.addTrain("train-2", "depot-1");
+        keepWriting();
+        fleet.converge();
+        // No snapshot ends, as none would get past a bad block.
+        depot.slowDown(Lane.BULK, Integer.MAX_VALUE);
+        List<Machine> trains = List.of(train, other);
+        List<Runnable> returns =
+                new ArrayList<>(trains.stream().map(fleet.network()::isolate).toList());
+        for (Machine writer : trains) {
+            save(writer, 1);
+            returns.removeFirst().run();
+            runUntilCaughtUp(depot);
+            returns.add(fleet.network().isolate(writer));
+            fleet.runFor(BEYOND_RETENTION.multipliedBy(2));
+        }
+        depot.replica().noteDamage(new StoreDamagedException("a bad block"));
+
+        returns.removeFirst().run();
+        fleet.runFor(ofSeconds(20));
+        assertFalse(wasReported(ReplicaEvent.StoreGivenUp.class));
+        returns.removeFirst().run();
+        fleet.runUntil(() -> wasReported(ReplicaEvent.StoreGivenUp.class));
     }
 }
