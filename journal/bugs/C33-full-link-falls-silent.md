@@ -14,7 +14,8 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-Not tried yet.
+Not tried. It still shows with the other mends of the depot's link: 90 of 120 links fell silent. The way on is to let only some lagging live streams have a message under way at a time.
+A fixed number would make a healthy train wait behind weak ones, which is C3 again, so it needs turns that end by time, and a memory of which links are slow.
 
 ## Test
 
