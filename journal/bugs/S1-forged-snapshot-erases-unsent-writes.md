@@ -23,6 +23,7 @@ In a fleet that has revoked somebody, ticks that it has used but never sent coun
 A copy has only what still stands of its original (`WriteRemains`), and does away with it, so the fleet converges. The first version copied everything at once, and brought a deleted record back on a reverted machine.
 
 **Still open.** The writes are lost if the writer restarts, or its wall clock jumps, between saving them and hearing the claim. That is exactly what a disk that was rolled back sees, and copying there would bring back replaced values in honest fleets.
+They are also lost to a claim that stops short of its last tick, if it hears that before anybody has been revoked.
 Opening a new clock in each tunnel would close it, at many times the lineage. Also, forged deltas under tags that the writer has used itself never reach it, so it differs from the fleet in the records that those name.
 A forged snapshot can also still erase records that the fleet already had, as forged deletes can.
 

@@ -1,8 +1,8 @@
 # W13. One write from a clock that is years ahead spoils `latest` for good
 
-Status: mended
+Status: partly mended
 
-Scripts: `one-wrong-clock-breaks-latest-for-good`
+Scripts: `depots-wrong-clock-spreads-to-its-trains --writes`
 
 ## How it showed
 
@@ -20,6 +20,9 @@ What a `latest` write hides stays in its record for good, so the record is enoug
 To a replica whose own clock is slow, every honest stamp seems far ahead, and the first version made its writes lose to older ones. So one that is over 30 s behind its depot, or for a depot behind most of its links, stamps with their time, as far as a stamp that it has been sent bears that out (`FleetTime`).
 A process that has written to 65,536 records that are far ahead goes back to the old rule, since its own wall clock is then probably what is wrong.
 
+**Still open.** If it is a depot that is ahead, and it writes, its trains follow it for as long as it stays wrong, and every record that they write meanwhile is spoilt for good.
+A train cannot tell that from a slow clock of its own. Letting the trains outvote the depot was turned down, since trains that all woke in 1970 would then take a right depot with them.
+
 ## Test
 
 `WrongWallClockTest.oneWriteFromYearsAhead…` fails at 0b2edc2, and the simulator now checks that every write outranks its record. `one-wrong-clock-breaks-latest-for-good` passes in both modes.
@@ -32,4 +35,4 @@ None yet.
 
 Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and every `keep` write reads it twice. That was not measured.
 A write no longer outranks far-ahead writes to *other* records. A replica whose wall clock is far behind, and that has not linked since it started, stamps with its own time.
-A depot that writes while its wall clock is ahead takes its trains' stamps with it, until they hear that it has been put right.
+

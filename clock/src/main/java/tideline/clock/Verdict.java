@@ -35,6 +35,12 @@ public record Verdict(Kind kind, long missingWrites) {
      * @param held the same, with whatever else the requester is known to hold
      */
     public static Verdict of(ClockMap heads, CausalContext held, ClockMap oldest, ClockMap newest) {
+        return of(heads, held, oldest, newest, new CausalContext(held.lineage(), newest));
+    }
+
+    /** @param source all that the source holds */
+    public static Verdict of(
+            ClockMap heads, CausalContext held, ClockMap oldest, ClockMap newest, CausalContext source) {
         long missing = held.countMissing(newest);
         if (!held.covers(oldest)) {
             return new Verdict(Kind.BELOW_CUTOFF, missing);
@@ -42,7 +48,7 @@ public record Verdict(Kind kind, long missingWrites) {
 
         Kind kind = missing > 0 ? Kind.DELTA : Kind.CURRENT;
         List<Tag> doubtful = heads.notPlainlyIn(newest).heads();
-        CausalContext source = new CausalContext(held.lineage(), doubtful.isEmpty() ? ClockMap.EMPTY : newest);
+
         for (Tag head : doubtful) {
             if (!source.covers(head)) {
                 if (source.tickOf(head.clock()) == 0) {

@@ -297,7 +297,7 @@ public final class Outbound {
         phase = new Idle();
         frontier.moveToEndOfLog();
         confirmations.confirm(peer, held);
-        Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest());
+        Verdict given = Verdict.of(request.newest(), held, extent.oldest(), extent.newest(), env.logged());
         long relayed = obtainableElsewhere(given.missingWrites(), held);
         TransferNeed need = TransferNeed.of(given, held, judging.resume(), extent, methodRule.allowsCompacting());
         if (need.plan() == TransferPlan.SNAPSHOT && !canSendSnapshot(peer, held, env)) {

@@ -35,7 +35,7 @@ public final class PeerFrontier {
 
     /** Whether, from this position on, the peer holds only what it has been sent and its {@link #uploaded} clock. */
     boolean isAtOrBefore(long logPosition) {
-        if (!awaited.isEmpty() && env.causalContext(env.newest()).covers(awaited)) {
+        if (!awaited.isEmpty() && env.logged().covers(awaited)) {
             awaited = ClockMap.EMPTY;
             moveToEndOfLog();
         }
@@ -43,7 +43,7 @@ public final class PeerFrontier {
     }
 
     public void peerHolds(ClockMap map) {
-        awaited = awaited.isEmpty() ? map : awaited.join(map, env.lineage());
+        awaited = awaited.isEmpty() || awaited.equals(map) ? map : awaited.join(map, env.lineage());
     }
 
     public void peerUploaded(TickRanges ranges) {

@@ -33,6 +33,7 @@ public record Environment(
         RunningClock runningClock,
         MapGrowth mapGrowth,
         FleetTime fleetTime,
+        LastContext lastContext,
         StoreHealth storeHealth,
         Runnable onChange,
         long logOffsetMillis) {
@@ -45,6 +46,7 @@ public record Environment(
                 new RunningClock(host.random().nextLong()),
                 new MapGrowth(host, storage.log().extent().newest()),
                 new FleetTime(host.loop()),
+                new LastContext(),
                 new StoreHealth(host.loop()),
                 onChange,
                 storage.log().resumeMillis(host.loop().wallMillis())
@@ -99,6 +101,11 @@ public record Environment(
 
     public CausalContext causalContext(ClockMap map) {
         return new CausalContext(lineage(), map);
+    }
+
+    /** All that the log holds or has held, for asking and never for adding to. On the loop. */
+    public CausalContext logged() {
+        return lastContext.of(newest(), lineage());
     }
 
     public long countWrites(ClockMap map) {

@@ -152,7 +152,7 @@ public final class Handshake {
         }
         phase = new AwaitingCommon(ours.get(), theirs);
         ClockMap newest = env.newest();
-        ClockMap heads = theirs.newest().headsIn(env.causalContext(newest));
+        ClockMap heads = theirs.newest().headsIn(env.logged());
         peer.send(new CommonHeads(heads, newest.writtenBy(peer.name(), env.lineage())));
         return new Nothing();
     }
