@@ -16,7 +16,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 A stream that waits for the permit asks again every two seconds. After five, a delta runs beside the holder, and whichever then brings mostly duplicates gives way (`PermitClaim`). A depot whose holder is slow grafts on another link.
-A snapshot takes the permit from a holder that has been slow for 15 s. It is taken back only by a source that was twice as fast, or after a time that doubles, so two slow ones cannot swap for ever. A source that ends its snapshot is not asked again for a second.
+A snapshot takes the permit from a holder that has been slow for 15 s. It is taken back only by a source that was twice as fast, or after a time that doubles, so two slow ones cannot swap for ever. A depot that ends its snapshot is not asked again for a second.
 
 ## Test
 

@@ -18,7 +18,7 @@ A map is believed, whoever sends it. Once a replica holds a tag it never takes a
 
 Nothing is refused, since a reverted machine ([L17](L17-reverted-machine-reuses-tags.md)) and a restored disk hear the same claims from honest peers, and a thief can call itself a depot. The writer defends itself instead.
 When a map, a block or a staged snapshot has ticks of its running clock that it has yet to use, it leaves that clock at once, so what it saves from then on is under a clock that the thief never saw.
-It then writes the writes that no peer had confirmed again (`UnsentCopies`): once it has caught up with that peer, or after 30 s, and in any case before it installs a snapshot or stops cleanly. Until then it counts no confirmation, so they stay in the log and count as unsent.
+It then writes the writes that no peer had confirmed again (`UnsentCopies`): once it has caught up with that peer, or after 30 s, and in any case before it installs a snapshot or stops cleanly. Until then it counts no confirmation, so they stay in the log and count as unsent, and `wait_for=peer` waits until a peer has the copies. Only scripts cover those two ends: `log-is-cut-before-the-copies-are-made`, `neighbourly-train-cuts-its-log-before-the-copies` and `wait-for-peer-passes-on-a-forged-tag`.
 In a fleet that has revoked somebody, ticks that it has used but never sent count the same. Elsewhere they may have come from a live copy of its disk.
 A copy has only what still stands of its original (`WriteRemains`), and does away with it, so the fleet converges. The first version copied everything at once, and brought a deleted record back on a reverted machine.
 

@@ -57,23 +57,25 @@ class LinkFramesTest {
     /** Set JAZZER_FUZZ=1 to search; otherwise only the seeds are run. */
     @MethodSource("seeds")
     @FuzzTest(maxDuration = "60s")
-    void anyBytesGiveTheSameFramesWholeAsOneByOne(byte[] bytes) {
+    void anyBytesGiveTheSameFramesWholeAsOneByOne(byte[] bytes) throws IOException {
         if (bytes != null) {
             assertEquals(decode(bytes, bytes.length), decode(bytes, 1));
         }
     }
 
-    private static List<String> decode(byte[] bytes, int step) {
+    private static List<String> decode(byte[] bytes, int step) throws IOException {
         List<String> seen = new ArrayList<>();
+        List<LinkFrames.Whole> frames = new ArrayList<>();
         var decoder = new LinkFrames(LinkMemory.withoutDisk());
         try {
             for (int at = 0; at < bytes.length; at += step) {
-                decoder.decode(
-                        Unpooled.wrappedBuffer(bytes, at, step),
-                        frame -> seen.add(frame.length() + Arrays.toString(frame.small())));
+                decoder.decode(Unpooled.wrappedBuffer(bytes, at, step), frames::add);
             }
         } catch (MalformedException | IOException e) {
             seen.add(e.getMessage());
+        }
+        for (LinkFrames.Whole frame : frames) {
+            seen.add(Arrays.toString(frame.take()));
         }
         return seen;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tideline.clock.Lineage;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -41,14 +42,22 @@ public final class CheckedWritePreparer {
         Records records = new Records(shown);
         shownAtStep.put(records.step(), shown.writes());
         List<Write> writes = liveValueCache.prepare(records, edits, writer, first, wallMillis);
-        List<Write> afresh =
-                new WritePreparer(lineage, writer, shown::stateOf).prepare(edits, first, checkedStamps(writes, shown));
+        List<Write> afresh = new WritePreparer(lineage, writer, shown::stateOf)
+                .prepare(edits, first, checkedStamps(writes, shown, wallMillis));
         Violation.unless(writes.equals(afresh), "the cache made %s, and the records make %s", writes, afresh);
         return writes;
     }
 
-    /** Fails unless each write outranks all that came before it in its record. */
-    public static long[] checkedStamps(List<Write> writes, StoreContents shown) {
+    /** Fails unless each write outranks all that came before it in its record, and all else unless that is far ahead. */
+    public static long[] checkedStamps(List<Write> writes, StoreContents shown, long wallMillis) {
+        boolean isFarAhead = Stamps.millis(shown.highestStamp()) - wallMillis > 60_000;
+        long wanted = shown.highestStamp();
+        for (Write write : writes) {
+            wanted = Stamps.next(wanted, wallMillis);
+            boolean isRight = isFarAhead ? write.stamp() >= Stamps.next(0, wallMillis) : write.stamp() == wanted;
+            Violation.unless(
+                    isRight, "%s has the wrong stamp, at %d and after %d", write, wallMillis, shown.highestStamp());
+        }
         Map<Key, Long> highest = new HashMap<>();
         for (Write write : writes) {
             long before = highest.computeIfAbsent(

@@ -182,7 +182,7 @@ final class ShippedStore implements AuditedStore {
                 first,
                 wallMillis);
         List<Write> wanted = new WritePreparer(lineage, writer, shown::stateOf)
-                .prepare(edits, first, CheckedWritePreparer.checkedStamps(writes, shown));
+                .prepare(edits, first, CheckedWritePreparer.checkedStamps(writes, shown, wallMillis));
         ReadAudit.requireSameEffect(writes, wanted, shown);
         fleet.ledger().propose(writes, writer, shown.writes());
         return writes;

@@ -277,7 +277,8 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     /** A source that cannot go on with a snapshot may never be able to, so the others get the first chance at the permit. */
     private void onEnd() {
-        if (phase instanceof Receiving(SnapshotReceiver _)) {
+        // A depot takes the permit from a train in any case.
+        if (phase instanceof Receiving(SnapshotReceiver _) && peer.role() == Role.DEPOT) {
             nextAskMillis = env.nowMillis() + SNAPSHOT_RETRY_MILLIS;
         }
         close();

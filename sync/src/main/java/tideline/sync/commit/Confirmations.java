@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
@@ -28,6 +29,9 @@ public final class Confirmations {
 
     /** Counting these would let the log drop writes that peers only seem to hold. See {@link RunningClock}. */
     private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
+
+    /** Of an overtaken clock's writes. Until a peer has this, it may hold only the tags of the originals. */
+    private @Nullable Tag lastCopy;
 
     private ClockMap unattributed;
 
@@ -73,6 +77,10 @@ public final class Confirmations {
 
     /** Whether any peer has it, be that only a neighbour. */
     public boolean isOnPeer(Tag tag) {
+        return isClaimed(tag) && (lastCopy == null || isClaimed(lastCopy));
+    }
+
+    private boolean isClaimed(Tag tag) {
         return covers(confirmed, tag) || covers(onNeighbours, tag);
     }
 
@@ -92,6 +100,10 @@ public final class Confirmations {
             attribute(peer.name(), own);
         }
         env.changed();
+    }
+
+    void copied(Tag last) {
+        lastCopy = last;
     }
 
     /** Counts what was withheld, once the writes whose tags may be forged have been copied. */
@@ -147,7 +159,10 @@ public final class Confirmations {
      * a depot that lacked those could take its own only as a snapshot.
      */
     public boolean isSafe(ClockMap writes) {
-        return env.settings().hasNeighbours() ? env.causalContext(heldByDepots).covers(writes) : hasNoUnsent(writes);
+        return env.settings().hasNeighbours()
+                ? !env.runningClock().doubtsConfirmations()
+                        && env.causalContext(heldByDepots).covers(writes)
+                : hasNoUnsent(writes);
     }
 
     /** Neighbours go on saying that a depot holds what it has lost, so only a depot's own word lifts a doubt. */

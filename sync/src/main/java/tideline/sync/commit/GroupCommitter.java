@@ -189,6 +189,9 @@ public final class GroupCommitter {
             if (attempt instanceof Committed(var commit)) {
                 committing = false;
 
+                if (!commit.writes().isEmpty()) {
+                    confirmations.copied(commit.writes().getLast().tag());
+                }
                 announce(List.of(), List.of(), commit);
                 env.changed();
             } else if (attempt instanceof NoRoom(long roomBytes)) {
