@@ -15,11 +15,11 @@ A lag counted only on a streaming link, and an idle graft was pruned.
 
 ## Mend
 
-A named lag counts on a standby link too, if this depot lacks its witness, and lasts until the write is here or the peer turns out not to have it. A graft into another tree stays while that peer has lags.
+A named lag counts on a standby link too, if this depot lacks its witness, and lasts until the write is here or the peer turns out not to have it. A graft into another tree stays while that peer has lags. A depot also goes on saying that a fellow's heartbeats are queued once that link is on standby: `FreshnessAudit` found that in 2 of about 2,500 seeds, after the first mend.
 
 ## Test
 
-`BacklogTest.aDepotInAnotherTreeStaysCatchingUpWhileNothingArrives` failed on the code before the mend. `FreshnessAudit` now runs in every random run. The script passes.
+`BacklogTest.aDepotInAnotherTreeStaysCatchingUpWhileNothingArrives` failed on the code before the mend. So did `aDepotGoesOnSayingThatHeartbeatsAreQueued…` on the first mend. `FreshnessAudit` now runs in every random run. The script passes.
 
 ## Attack
 

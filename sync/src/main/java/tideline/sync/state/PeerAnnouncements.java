@@ -228,13 +228,12 @@ public final class PeerAnnouncements {
     }
 
     /** The peer's own backlog, if it is a depot and that is overdue. */
-    public @Nullable UpstreamLag ownLag(boolean streaming, long heardMillis) {
+    public @Nullable UpstreamLag ownLag(long heardMillis) {
         long nowMillis = env.nowMillis();
         if (role == Role.DEPOT && deadlines.overdueWrite(nowMillis) instanceof Tag witness) {
             return new UpstreamLag(witness, 1);
         }
-        boolean isQueued =
-                role == Role.DEPOT && streaming && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis;
+        boolean isQueued = role == Role.DEPOT && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis;
         return isQueued ? new UpstreamLag(UpstreamLag.UNNAMED, 1) : null;
     }
 

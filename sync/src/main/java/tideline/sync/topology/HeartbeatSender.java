@@ -121,7 +121,7 @@ final class HeartbeatSender {
         List<Owed> owed = new ArrayList<>();
         for (Session session : sessions) {
             PeerAnnouncements heard = session.heard();
-            if (heard.ownLag(session.isStreaming(), session.heardMillis()) instanceof UpstreamLag lag) {
+            if (heard.ownLag(session.heardMillis()) instanceof UpstreamLag lag) {
                 owed.add(new Owed(session, lag, List.of()));
             } else if (heard.relayedLag() instanceof UpstreamLag lag) {
                 owed.add(new Owed(session, lag, heard.absentDepots()));

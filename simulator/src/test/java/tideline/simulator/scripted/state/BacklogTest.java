@@ -6,9 +6,13 @@ import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
@@ -92,6 +96,30 @@ class BacklogTest extends StateScript {
         fleet.runFor(ofSeconds(10));
 
         assertEquals(CATCHING_UP, train.state(), fleet::toString);
+    }
+
+    /** A parent that falls silent is bypassed, which puts its link on standby well before it is down. */
+    @RepeatedTest(SEEDS)
+    void aDepotGoesOnSayingThatHeartbeatsAreQueuedWhenThatLinkGoesOnStandby() {
+        List<Machine> depots = addChain(3);
+        Machine source = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        fleet.network().setRoute(source, depots.get(1), NetworkRoute.slow(1));
+        byte[] noise = new byte[40_000];
+        fleet.random().nextBytes(noise);
+        save(
+                source,
+                Op.PUT,
+                Merge.KEEP,
+                "photo",
+                Field.of("jpeg", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        fleet.runFor(ofSeconds(15));
+
+        fleet.network().isolate(source);
+
+        stay(CATCHING_UP, ofSeconds(8), train);
+        finish();
     }
 
     /** The lag goes round the mesh until it has too many hops. */
