@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --restart`
+Scripts: `forged-snapshot-erases-unsent-writes --restart`, `no-room-for-the-copies`
 
 ## How it showed
 
@@ -24,7 +24,8 @@ A copy has only what still stands of its original (`WriteRemains`), and does awa
 
 **Still open.** The writes are lost if the writer restarts, or its wall clock jumps, between saving them and hearing the claim. That is exactly what a disk that was rolled back sees, and copying there would bring back replaced values in honest fleets.
 They are also lost to a claim that stops short of its last tick, if it hears that before anybody has been revoked.
-Opening a new clock in each tunnel would close it, at many times the lineage. Also, forged deltas under tags that the writer has used itself never reach it, so it differs from the fleet in the records that those name.
+A train whose disk has no room for all the copies gets 507 for good, since no confirmation counts until all are made (`no-room-for-the-copies`). That came with this mend; counting the confirmations of what has been copied should end it.
+Opening a new clock in each tunnel would close the first, at many times the lineage. Also, forged deltas under tags that the writer has used itself never reach it, so it differs from the fleet in the records that those name.
 A forged snapshot can also still erase records that the fleet already had, as forged deletes can.
 
 ## Test
