@@ -20,7 +20,7 @@ Both ways of mending took the store for proof that a write was safe. `Log.discar
 - A set-aside segment is deleted only when all that it names is held here, and its own writes are confirmed by a peer.
 - The whole log is read before a store is given up, or a set-aside one is deleted for room.
 
-The first form kept both logs even on a full disk, and an attacker showed that the unsent writes then never left. So where there is no room for a copy, the segments are moved: each is deleted once the store holds it and its blocks are in hand. Until they are appended, the store is their only copy. A second attack found salvaged writes waiting for the room that salvage itself held, so deleting now goes on while they wait.
+The first form kept both logs even on a full disk, and an attacker showed that the unsent writes then never left. So where there is no room for a copy, the segments are moved: each is deleted once the store holds it and its blocks are in hand. Until they are appended, the store is their only copy. A second attack found salvaged writes waiting for the room that salvage itself held, so deleting now goes on while they wait. Nor are they placed in the last 16 MB while older unsent writes need that for a snapshot.
 
 ## Test
 

@@ -100,7 +100,8 @@ public final class Salvager {
         Predicate<ClockMap> isOnAnotherDisk = onAnotherDisk();
         boolean readsAgain = env.nowMillis() >= readAgainMillis;
         readAgainMillis = readsAgain ? env.nowMillis() + READ_AGAIN_MILLIS : readAgainMillis;
-        boolean wantsBlocks = !placing;
+        boolean wantsBlocks =
+                !placing && !StoreRecovery.snapshotNeedsTheRoom(env.storage(), env.name(), confirmations.confirmed());
         Supplier<Offer> work = () -> {
             for (SalvagedLog log : logs) {
                 if (readsAgain) {

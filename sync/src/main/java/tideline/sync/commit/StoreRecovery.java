@@ -13,6 +13,7 @@ import tideline.record.block.Blocks;
 import tideline.store.api.Store;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Storage;
+import tideline.sync.metadata.ReplicaMetadata;
 
 /** Brings the log and the store into step at a start, before anything reads either. */
 public final class StoreRecovery {
@@ -33,13 +34,28 @@ public final class StoreRecovery {
         // The crash came between a snapshot's install and the raising of the log's maps, or the log is new.
         // The other heads stay above the cutoff: with an unsent write below it, a depot would need a snapshot.
         raise(storage, unlogged(storage));
-        storage.salvage().forEach(salvage -> DiskRoom.suffices(() -> takeBack(salvage, storage, wallMillis)));
+        storage.salvage().forEach(salvage -> DiskRoom.suffices(() -> takeBack(salvage, storage, writer, wallMillis)));
         applyLogged(storage);
     }
 
+    /**
+     * Whether salvage should wait. Unsent writes below the cutoff leave only by snapshot, a full disk drops every
+     * snapshot, and the set-aside log frees no room until they have left.
+     */
+    static boolean snapshotNeedsTheRoom(Storage storage, String writer, ClockMap confirmed) {
+        return storage.disk().usableBytes() < 4L * storage.log().limits().segmentBytes()
+                && !new CausalContext(storage.lineage(), confirmed)
+                        .covers(storage.log().extent().oldest().writtenBy(writer, storage.lineage()));
+    }
+
     /** As much as needs nothing from a peer. The rest is the {@link Salvager}'s. */
-    private static void takeBack(SalvagedLog salvage, Storage storage, long wallMillis) {
-        while (salvage.next(logged(storage)) instanceof List<Block> blocks && !blocks.isEmpty()) {
+    private static void takeBack(SalvagedLog salvage, Storage storage, String writer, long wallMillis) {
+        ClockMap confirmed = ReplicaMetadata.load(storage.disk()) instanceof ReplicaMetadata saved
+                ? saved.confirmed()
+                : ClockMap.EMPTY;
+        while (!snapshotNeedsTheRoom(storage, writer, confirmed)
+                && salvage.next(logged(storage)) instanceof List<Block> blocks
+                && !blocks.isEmpty()) {
             storage.log().append(Blocks.without(blocks, logged(storage)), wallMillis);
         }
     }
