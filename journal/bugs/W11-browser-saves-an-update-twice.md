@@ -1,8 +1,8 @@
 # W11. In a browser, `update()` is applied twice
 
-Status: mended
+Status: partly mended
 
-Scripts: `browser-saves-an-update-twice`
+Scripts: `write-resent-across-a-restart-is-saved-twice`
 
 ## How it showed
 
@@ -19,9 +19,11 @@ As above, from reading the source at 0b2edc2.
 Keys are in memory, so a refusal says how far back they reach. If the client first sent its request before then, it throws `NoAnswer` in place of `Refused`, and `update` stops.
 The two pages use no key: their writes are conditional, and they no longer say "not saved" of a 412.
 
+**Still open.** A write without a condition that is resent across a restart is saved twice. Keeping the keys on disk, in the commit that saves the write, has not been tried.
+
 ## Test
 
-`ConditionalWritesTest.aRequestThatComesAgainWithItsKey…`, and "a request that is resent unseen" in `client-js`, which also restarts the replica between the two copies. The script passes.
+`ConditionalWritesTest.aRequestThatComesAgainWithItsKey…`, and "a request that is resent unseen" in `client-js`, which also restarts the replica between the two copies. `browser-saves-an-update-twice` passes.
 The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack

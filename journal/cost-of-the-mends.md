@@ -1,0 +1,43 @@
+# What the mends cost
+
+Against `0b2edc2`. Each [bug's file](bugs) has its own cost in full. A cost is no reason to undo a mend.
+
+## Speed
+
+The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC virtual machine, with `--seed 1 --no-digest`. The mended one is `897b68f`, which has all but the last few mends.
+
+| `bin/tideline bench` | figure | `0b2edc2` | mended |
+|---|---|---|---|
+| `catch-up`, ten minutes out | seconds to current | 6.81, 6.74, 6.55 | 7.15, 6.53, 7.00 |
+| | seconds until its own writes are safe | 0.76, 0.58, 0.52 | 0.88, 0.69, 0.83 |
+| | its clients' write p99, ms | 25.5, 26.7, 32.2 | 32.7, 31.6, 28.8 |
+| `local-writes --seconds 6` | thousand writes a second, singly | 29.2, 24.6, 25.1 | 27.0, 27.5, 25.6 |
+| | thousand writes a second, in batches | 280, 237, 289 | 283, 269, 272 |
+
+In every row the two ranges overlap. By the medians, a catch-up is 4% slower, and a train's own writes are safe a quarter of a second later.
+
+## Availability
+
+| who waits, or is refused | bugs |
+|---|---|
+| A restoring replica gives 503 to most reads and to all conditions, unless they allow a partial answer. | L6 |
+| A new fleet needs `--new-fleet`. A lone depot on a new, restored or moved folder waits for a sound train, or for `accept-loss`. | W5, W6, W16 |
+| The survivor of two depots says `offline`, as do its trains, and a new train there stays `restoring`, until the other is back or retired. | W4, W7 |
+| A depot that dies while it sends a backlog which nobody else has keeps its takers `catching-up`, until it is back or retired. | W3 |
+| A replica that has lost a write of its own stays `restoring` until an operator comes. So do writes behind a gap of which nothing is known. | L2, W14 |
+| A stolen train can keep a peer `restoring` until it is revoked. | W8 |
+| A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
+| A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. | L12 |
+| A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
+| A long queue at a full link moves towards equal shares. | C3 |
+| The store has 573 MB of the default heap, where it had 819. The lineage stays in memory. | C1, W1 |
+
+## Formats and protocol
+
+| change | bugs |
+|---|---|
+| Links have a version 4, which adds messages about backlogs, fellows and damaged stores. Versions 2 and 3 still link, but keep the bugs that those messages mend. | W2 to W10 |
+| `log/memo` has more fields at its end, which earlier releases ignore and drop. | W3 to W10, L13 |
+| New files, which earlier releases ignore: `log/open-spans`, `log/place`, `store/lineage`, `replica.copy`, `own-puts`, and `printed` in a set-aside log. | L2, L4 to L6, W16, C2 |
+| The log's times of arrival count running time. | C34 |
+| The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |
