@@ -15,7 +15,7 @@ A train with 20 MB of much rewritten records filled a disk of 300 MB with replac
 ## Mend
 
 It lets at most an eighth of the free space pile up, and looks again before each flush. Its files shrink in step, so that each round needs little room. With under 1 GB free, a flush waits for the round that is running.
-The first mend had only the lower trigger, and an attack filled the disk all the same, since flushes outran the round. A disk that an earlier release has already filled in this way still needs room to be made on it once.
+The first mend had only the lower trigger, and an attack filled the disk all the same, since flushes outran the round. The second waited for ever for a round that RocksDB kept refusing for lack of room, so the wait now ends when a round fails (`aFlushDoesNotWaitForARoundThatHasNoRoom`, which hung without that). A disk that an earlier release has already filled in this way still needs room to be made on it once.
 
 ## Test
 

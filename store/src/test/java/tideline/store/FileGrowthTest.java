@@ -23,10 +23,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Env;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -118,6 +120,32 @@ class FileGrowthTest {
             replica.store.flush();
             assertTrue(tableBytes() < DISK_BYTES, tableBytes() + " bytes for 20 MB of records");
         }
+    }
+
+    @Test
+    void aFlushDoesNotWaitForARoundThatHasNoRoom() {
+        reopenOn(new SystemHost() {
+            @Override
+            public long freeBytes(Path folder) {
+                return 0;
+            }
+
+            @Override
+            public RocksDB open(Options options, Path folder) throws RocksDBException {
+                try (SstFileManager space = new SstFileManager(Env.getDefault())) {
+                    // RocksDB then refuses each round as too large, and tries it again a second later.
+                    space.setMaxAllowedSpaceUsage(DISK_BYTES);
+                    space.setCompactionBufferSize(DISK_BYTES);
+                    return super.open(options.setSstFileManager(space), folder);
+                }
+            }
+        });
+
+        for (int flush = 0; flush < 6; flush++) {
+            replica.write(IntStream.range(0, 40).mapToObj(this::reading).toList(), 0);
+            replica.store.flush();
+        }
+        assertEquals(40, export(replica.store).size());
     }
 
     private Edit reading(int sensor) {

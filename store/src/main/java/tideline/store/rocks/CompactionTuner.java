@@ -99,9 +99,12 @@ final class CompactionTuner {
     /** Waits while it is at work and short of room, or so far behind that the files still to merge cost much memory. */
     void awaitRoom() {
         try {
+            // A round that is refused for lack of room is tried again for ever, and counts as running all the while.
+            long failures = count("background-errors");
             while ((unmerged.areTooMany(Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")))
                             || freeBytes.getAsLong() < CRAMPED_BYTES)
-                    && db.getLongProperty("rocksdb.num-running-compactions") > 0) {
+                    && count("num-running-compactions") > 0
+                    && count("background-errors") == failures) {
                 pause.review();
                 LockSupport.parkNanos(POLL_NANOS);
             }
