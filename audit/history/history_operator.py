@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import time
 
-from common import holds
+from common import holds, log_of
 from fleet import FAULTS, HOST, LAUNCHER, encode
 from history_oracle import LOG_DAMAGE, join, split
 
@@ -48,7 +48,7 @@ class Operator:
             node.attended = False
 
     def replace(self, node, stop_applications):
-        """Wipes it only if `--until-synced` passes and it then stops cleanly. Returns whether it did."""
+        """Wipes it only if `--until-synced` passes and it then stops cleanly, with nothing left over. Returns whether it did."""
         with self.attending(node), self.applications_stopped(node) if stop_applications else contextlib.nullcontext():
             began = self.history.now()
             passed = ask(node, "status", "--until-synced", "15s").returncode == 0
@@ -56,7 +56,7 @@ class Operator:
             if not passed or not (process := node.process):
                 return False
             self.rig.kill(node, gently=True)
-            if process.returncode not in CLEAN_EXITS:
+            if process.returncode not in CLEAN_EXITS or "not handed over" in log_of(node).rpartition("started Tideline")[2]:
                 self.rig.note("left-writes", node, code=process.returncode)
                 return False
             self.rig.note("left", node)
