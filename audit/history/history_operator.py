@@ -19,6 +19,11 @@ def ask(node, *words):
     return tideline(*words, "--url", f"{HOST}:{node.http_port}")
 
 
+def last_life(node):
+    """What it has logged since it last started."""
+    return log_of(node).rpartition("started Tideline")[2] if node.log.exists() else ""
+
+
 def linked_depots(status):
     return {link["peer"] for link in status["links"] if link["up"] and link["peer"].startswith("depot")}
 
@@ -56,7 +61,7 @@ class Operator:
             if not passed or not (process := node.process):
                 return False
             self.rig.kill(node, gently=True)
-            if process.returncode not in CLEAN_EXITS or "not handed over" in log_of(node).rpartition("started Tideline")[2]:
+            if process.returncode not in CLEAN_EXITS or "not handed over" in last_life(node):
                 self.rig.note("left-writes", node, code=process.returncode)
                 return False
             self.rig.note("left", node)
