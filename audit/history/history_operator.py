@@ -53,7 +53,7 @@ class Operator:
             node.attended = False
 
     def replace(self, node, stop_applications):
-        """Wipes it only if `--until-synced` passes and it then stops cleanly, with nothing left over. Returns whether it did."""
+        """Wipes it only if `--until-synced` passes and it then stops cleanly, having handed over what any applications wrote meanwhile. Returns whether it did."""
         with self.attending(node), self.applications_stopped(node) if stop_applications else contextlib.nullcontext():
             began = self.history.now()
             passed = ask(node, "status", "--until-synced", "15s").returncode == 0
@@ -61,7 +61,7 @@ class Operator:
             if not passed or not (process := node.process):
                 return False
             self.rig.kill(node, gently=True)
-            if process.returncode not in CLEAN_EXITS or "not handed over" in last_life(node):
+            if process.returncode not in CLEAN_EXITS or not stop_applications and "not handed over" in last_life(node):
                 self.rig.note("left-writes", node, code=process.returncode)
                 return False
             self.rig.note("left", node)
