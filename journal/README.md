@@ -85,3 +85,11 @@ What older pages call a *removal* is now a tombstone.
 - [The independent check](independent-check.md)
 - [The benchmarks' history](benchmark-history.md). **Partly superseded** by [BENCHMARKS.md](../BENCHMARKS.md).
 - [Bugs, and what found them](bugs.md)
+
+## The known bugs
+
+- [One file for each](bugs), and [the suspicions](suspicions.md)
+- [What the mends cost](cost-of-the-mends.md)
+- [An attack on where they meet](attack-on-the-seams.md)
+- [Changed tests, judged](changed-tests.md)
+- [The checks against the promises](checks)

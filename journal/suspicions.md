@@ -15,11 +15,29 @@ Damage that turns its format into another number still does, since that is how a
 
 **A depot that is seeded from a fellow's backup lists itself as absent.** Its folder did name it among its own fellows. `KnownDepots` now leaves its own name out (`WaysOutTest.aDepotThatWasSeededFromAFellowDoesNotWaitForItself`).
 
+**`{"severity":{"toString":0}}` makes the crews' `severityOf` throw.** True, and mended with [L8](bugs/L8-crew-page-overwrites-a-logged-defect.md).
+
+**Forged deltas under an honest train's clock.** True. It is what is left of [S1](bugs/S1-forged-snapshot-erases-unsent-writes.md).
+
+**A stalled stream can decay `LinkMeter.capacity` until a quoted wait is malformed.** The wait is now clamped.
+
+**A depot that is seeded from a fellow's backup lists itself as absent.** True, and mended with the account of [known gaps](known-gaps.md).
+
+**Any damage to `replica.properties` prevents a start.** True, and mended with [C2](bugs/C2-unreadable-log-sector-stops-depot.md).
+
 ## Not settled yet
 
+From 0b2edc2:
+
 - One of three chaos runs with a 3 MB log, chains of snapshots and busy cores was not current 90 s after healing.
-- Forged deltas under an honest train's clock should make its real writes be dropped as duplicates. `Ancestry` lets a member grow the lineage without bound.
-- `{"severity":{"toString":0}}` makes the crews' `severityOf` throw.
+- `Ancestry` now adds only the clocks of known writers, but a member can still grow the lineage with those.
 - Each piece of a whole snapshot resends the whole lineage. A tail is never compacted, and may not fit the disk. The log's index takes heap for each segment, in no share.
-- A stalled stream can decay `LinkMeter.capacity` until a quoted wait is rejected as malformed.
 - An index and a model disagreed twice in 13,700 queries, while writes went on. The planted bug `store-index-kills-the-dead` escapes the audit.
+
+Seen while the mends were being made, on builds that were never on the main branch. A seed replays only on the build that it ran on.
+
+- In 2 random fleets of about 3,000, a replica said `current` without old writes of a depot's, 2.5 s after that depot went into a tunnel. In one more, every replica stayed `restoring`.
+- After the history check's storm with a narrow `--uplink` (seed 304), one depot stayed `catching-up` for 110 s although the data had converged.
+
+Tests that still fail on seeds other than their own, so that a change to `sync` can turn them red: `SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime`, three of `DepotLinkTest`'s bounds on time, and,
+once in 80 to 160 seeds, two cases of `FetcherTest`. In the first two it is the scheduler that misses the bound, so they are left as they are.

@@ -30,7 +30,7 @@ Reserving a frame's length, and pausing the socket until there is room, was reje
 
 ## Attack
 
-None yet.
+The shared budget was read for deadlocks and leaks, and none was found. Five trains, two of them on 0b2edc2, each uploaded about 40 MB, with values of 900 KB, to a depot with 256 MB of heap and a 620 MB disk while their links were cut 25 times, and all converged. The storm of 700 was not run.
 
 ## Cost
 

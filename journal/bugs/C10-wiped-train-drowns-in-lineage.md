@@ -24,7 +24,7 @@ Clocks of writers that the asker has never heard of are ignored, since nothing t
 
 ## Attack
 
-None yet.
+`wiped-train-drowns-in-lineage flapping` and `replaced-train-never-links-to-an-old-fleet` pass (current after 29 s and 51 s). Otherwise only read, and nothing found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ As above, from reading the source at 0b2edc2.
 
 ## Attack
 
-None yet.
+Only read. Nothing found.
 
 ## Cost
 

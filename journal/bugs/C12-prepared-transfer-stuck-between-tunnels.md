@@ -24,7 +24,7 @@ Both cases of `ShortStaysTest` fail at 0b2edc2. `prepared-transfer-stuck-between
 
 ## Attack
 
-None yet.
+Only read. Nothing found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A stop left the snapshot's reader or installer open, and with it the database an
 
 ## Attack
 
-None yet.
+Reran `damage-beside-a-snapshot-kills`, and had stores replaced within the process as their links came up. Nothing was found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Only a full disk was caught in that work, and anything else that escapes a lane 
 
 ## Attack
 
-None yet.
+Failed writes, creations, syncs, renames, opens and reads of repacked segments, `fleet`, `scrub`, `reclaim`, and outgoing, incoming, prepared and staged snapshots, though not every pair was reached, and no index file was. The process ended only for a failed rename in `swapIn`, which is meant, and when every open of a path with `incoming` in it failed, so that the transfer could not be discarded. Nothing was lost or set aside.
 
 ## Cost
 

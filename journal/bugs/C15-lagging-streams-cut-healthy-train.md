@@ -22,7 +22,7 @@ A socket is given 32 KiB at a time (`FrameWriter`), so Netty holds no copy of a 
 
 ## Attack
 
-None yet.
+Only read, with C1. Nothing found.
 
 ## Cost
 

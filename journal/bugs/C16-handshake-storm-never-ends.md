@@ -25,7 +25,7 @@ With a load of 168, and the sharing, that took 69 s, but 266 links ended and a c
 
 ## Attack
 
-None yet.
+Only read. A caller that sends another frame straight after its map is answered without waiting its turn, which no honest one does. Nothing else found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A spool leaves half of the room that it found, or 256 MB, and is then cut short 
 
 ## Attack
 
-None yet.
+A depot with 24 MB free sent a store of about 75 MB in 19 scans to three trains, one new and one of 0b2edc2, under writes and deletes. No write was refused, and all converged. Nothing was found.
 
 ## Cost
 

@@ -24,7 +24,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+Arrays and objects that are 100,000 deep, with a huge exponent and half a surrogate pair, went through `get`, `scan`, `query`, `export`, `import` and `backup`. Nothing was found. The feed was only read.
 
 ## Cost
 

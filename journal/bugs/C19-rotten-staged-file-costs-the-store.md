@@ -22,7 +22,7 @@ Each is read through just before the install, on the installer's threads. A bad 
 
 ## Attack
 
-None yet.
+Reran the script, and failed writes, syncs and reads of staged files. The store was never blamed.
 
 ## Cost
 

@@ -29,7 +29,7 @@ A refused read is now its own exception, `ReadRefusedException`, and never delet
 
 ## Attack
 
-None yet.
+A refusal of the tables for 8 s around a start had the sound store set aside, and emptied a train in a tunnel, where 0b2edc2 exited and then recovered. That was mended and rechecked. Refused sectors in running logs, in the last commit and in `open-spans` cost no write.
 
 ## Cost
 

@@ -22,7 +22,7 @@ It goes on with the definitions that it had, none at a start, and queries scan. 
 
 ## Attack
 
-None yet.
+Reran the script, and read the change. Nothing was found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The pause is 5 s after a first failure, and four times as long after each furthe
 
 ## Attack
 
-None yet.
+A snapshot that never fits was fetched four times in 150 s, with growing pauses, and the train took writes throughout. Nothing was found.
 
 ## Cost
 

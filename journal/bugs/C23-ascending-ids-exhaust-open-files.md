@@ -22,7 +22,7 @@ RocksDB may keep at most a quarter of the process's descriptors open. While all 
 
 ## Attack
 
-None yet.
+With the bound on open files, a lost or torn older table was no longer found at the start, but by the first read of it, which got 503. That was mended, and rechecked with a lost table. The script still passes after the second mend. The merging of small files was only read.
 
 ## Cost
 

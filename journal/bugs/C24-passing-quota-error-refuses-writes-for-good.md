@@ -22,7 +22,7 @@ A listener clears the error of a compaction, which has changed nothing (`Backgro
 
 ## Attack
 
-None yet.
+Ran about four minutes of random spells of ENOSPC and EDQUOT under load, on the MANIFEST and other files. Writes were taken again at the end, none was lost, and none that got 507 was saved. The process ended once, in a spell that failed fsyncs too.
 
 ## Cost
 

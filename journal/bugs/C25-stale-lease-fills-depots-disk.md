@@ -22,7 +22,7 @@ The log is now the last of those that a write waits for (`Replica.canMakeRoom`),
 
 ## Attack
 
-None yet.
+Reran the script, and read the change. Nothing was found.
 
 ## Cost
 

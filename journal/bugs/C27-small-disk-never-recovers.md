@@ -24,7 +24,7 @@ With 143 MB the store stayed at 171 MB. But on a busy machine the train fell beh
 
 ## Attack
 
-None yet.
+The first mend held only at the script's size: with 47 or 95 MB of records, the disk of 300 MB still filled for good, in three runs of three. Flushes took the room that the running merge needed. That was mended, and both sizes then passed, once each.
 
 ## Cost
 

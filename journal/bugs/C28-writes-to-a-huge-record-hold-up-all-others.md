@@ -27,7 +27,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+Six wide patches in one batch, to a record with 21,000 conflicts, gave the same values and conflicts as the same patches sent one by one. The wait that is left was not measured again.
 
 ## Cost
 

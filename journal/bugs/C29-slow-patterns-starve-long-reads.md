@@ -24,7 +24,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+A slow pattern kept the one wide window while it worked on a record of 600,000 fields, and a digest of 5 s had not ended after 60 s. That was mended and rechecked. Slow queries with large limits, and smaller patterns, starved nothing.
 
 ## Cost
 

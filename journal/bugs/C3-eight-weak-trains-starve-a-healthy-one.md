@@ -26,7 +26,7 @@ In passing: a depot that is slow to read is judged at both ends of a period, and
 
 ## Attack
 
-None yet.
+A ninth train whose link is less than twice as fast as the weak ones', so that a trial turn cannot prove it faster, still got its 4 MB in 24 s. Nothing found.
 
 ## Cost
 

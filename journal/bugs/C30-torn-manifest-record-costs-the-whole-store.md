@@ -22,7 +22,7 @@ RocksDB accepts a last record that is cut short, but not one that ends in zeros.
 
 ## Attack
 
-None yet.
+Reran the script, read `ManifestCheck`, and killed a train at random file calls. Nothing was found but what is under L20.
 
 ## Cost
 

@@ -22,7 +22,7 @@ What urgent streams have lately taken is added to a train's measured rate, howev
 
 ## Attack
 
-None yet.
+Only read. Nothing found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A process counts on from the time of the log's last arrival (`Log.resumeMillis`)
 
 ## Attack
 
-None yet.
+A depot was started five times with its clock a day or 400 days fast or slow, or right, and killed between starts. Its log kept every write, and the absent train got a delta. Nothing was found.
 
 ## Cost
 

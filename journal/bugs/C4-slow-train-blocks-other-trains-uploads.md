@@ -24,7 +24,7 @@ Two cases of `WeakLinksTest`, and `FullSourceTest`, fail at 0b2edc2. `slow-train
 
 ## Attack
 
-None yet.
+An empty depot was given two sources of a snapshot, one slow and one fast, and then both slow, with writes and deletes going on. It converged both times, in 21 s and 53 s. Nothing found.
 
 ## Cost
 

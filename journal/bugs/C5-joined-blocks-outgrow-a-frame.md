@@ -25,7 +25,7 @@ Blocks that must be cut cannot go as they are, so `BlockPacker` takes only as ma
 
 ## Attack
 
-None yet.
+Only read. Nothing found.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A train that gets no better quote stays. A train of this release moves whatever 
 
 ## Attack
 
-None yet.
+A train left a full depot within 10 s when it had been wiped, when the depot had been restarted, when there were only two depots, and when it ran 0b2edc2. Nothing found.
 
 ## Cost
 

@@ -24,7 +24,7 @@ A start still needs room for a new folder, for mending damage, and to finish an 
 
 ## Attack
 
-None yet.
+Restarted replicas at random while writes failed with ENOSPC or EDQUOT, on all files or on some: every start succeeded, and nothing was lost. Reading showed that a last commit which could not be written again was not synced either. Its mend was only read.
 
 ## Cost
 

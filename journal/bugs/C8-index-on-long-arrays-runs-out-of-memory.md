@@ -24,7 +24,7 @@ With whole blocks kept the test fails.
 
 ## Attack
 
-None yet.
+Two indexes over rows of mixed widths took 80 s of puts and deletes with a heap of 384 MB. About 400 sorted queries through them, and as many counts, matched a model. Nothing was found.
 
 ## Cost
 

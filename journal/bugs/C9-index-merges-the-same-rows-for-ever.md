@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+After the same load as for C8, the replica wrote nothing and was idle within seconds. Nothing was found.
 
 ## Cost
 

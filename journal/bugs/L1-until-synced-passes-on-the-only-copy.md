@@ -24,7 +24,7 @@ Three cases of `HandoverTest` failed with the test of a moment switched off. `St
 
 ## Attack
 
-None yet.
+Its script passed in all three modes. In the simulator the handover was reported within 20 s for trains in a yard, at two depots, under load, after restarts and after a snapshot, and with real processes `--until-synced` passed through a rolling upgrade from 0b2edc2. No way to make it pass on an only copy was found.
 
 ## Cost
 

@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+A conditional write at a restoring replica exits with 1, reads there with 4, and a write that gets a foreign 200 with 5. By reading, no refusal can follow the saving of a write. Nothing was found.
 
 ## Cost
 

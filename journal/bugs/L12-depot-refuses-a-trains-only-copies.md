@@ -26,7 +26,7 @@ The depot must learn whether the fellow's map covers the train's *cutoff*, which
 
 ## Attack
 
-None yet.
+Rule 7 does not hold at a depot that is taking a fellow's backlog over a thin link: it refuses a train's only copies, and its later writes, until that backlog is over. That took 457 s in the simulator, and real processes had taken nothing after 45 s. This is still open, and `slow-fellow-keeps-only-copies-out` shows it.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A depot remembers which peer confirmed what, and saves one that confirmed it all
 
 ## Attack
 
-None yet.
+Only read, and its script was rerun and passed. Nothing was found.
 
 ## Cost
 

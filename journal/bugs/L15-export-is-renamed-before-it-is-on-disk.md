@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+The order of the syncs was only read, and no power was cut. Exports to a symbolic link and into a missing folder behaved soundly. A file's name of 240 characters is refused, since the temporary name is longer.
 
 ## Cost
 

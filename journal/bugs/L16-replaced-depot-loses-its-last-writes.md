@@ -24,7 +24,7 @@ A clean stop closes the port for clients, turns trains away if another depot is 
 
 ## Attack
 
-None yet.
+Its script passed. The mend had a new fault: while a depot handed over, its trains linked to it and were dropped again and again, so that failing over took 12 to 16 s. That was mended, and a recheck with real processes took 0.8 s.
 
 ## Cost
 

@@ -28,7 +28,7 @@ Either way it never gets the lost writes that had those tags, and differs from i
 
 ## Attack
 
-None yet.
+A revert was emulated in which the wall clock is not put right before the train links. The first mend then brought a deleted record back on every replica, which was mended and rechecked for catch-up by delta. Still open: if such a machine writes before it links, it differs from its depot for good, and with more writes than it lost, 20 of 30 never arrived.
 
 ## Cost
 

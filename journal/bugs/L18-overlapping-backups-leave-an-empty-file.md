@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+The script was run again, and passed. The locks and the deleting of abandoned files were only read: the one race that was seen makes a command fail, and costs no good file.
 
 ## Cost
 

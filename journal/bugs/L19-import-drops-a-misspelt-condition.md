@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+Two objects on a line, a put without a body and a delete with one were refused, and an export was imported again. `"if_match":null`, which a script gets from a listed record, was dropped, and the record overwritten. That was mended and rechecked.
 
 ## Cost
 

@@ -25,7 +25,9 @@ The way out is `tideline salvage`, which marks what it has printed, and then `ac
 
 ## Attack
 
-None yet.
+Ran a train whose intact writes wait behind a gap: it says `restoring`, and counts them as unsent. Nothing was found. `accept-loss` and `tideline salvage` were only read.
+
+With real processes a damaged train stayed `restoring` with 51 unsent writes, logged `not handed over`, and refused `accept-loss` until `tideline salvage` had been run. After the runbook's steps the depot had all 50 intact writes, and `--until-synced` passed only once `salvage/` had been moved away. Nothing was found.
 
 ## Cost
 

@@ -28,7 +28,7 @@ The first form kept both logs even on a full disk, and an attacker showed that t
 
 ## Attack
 
-None yet.
+Restarted a train some 220 times, with kills at random file calls and damage to heads, lineage, memo, spans, tables and MANIFEST, and spoilt or refused sectors of running logs in a fleet of four, partly of 0b2edc2: no write was lost. Two regressions showed on a nearly full disk, in both of which intact unsent writes never left, though 0b2edc2 delivered them. The copy of the log took the room that the snapshot needed, and salvaged writes waited for the room that `salvage/` itself held. Both were mended and rechecked, the first also with no room at all, and with kills during the move.
 
 ## Cost
 

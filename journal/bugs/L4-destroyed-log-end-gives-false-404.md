@@ -32,7 +32,7 @@ Two runs of `check-history --mostly power,trap` had 220 and 124 real power cuts,
 
 ## Attack
 
-None yet.
+Gave a lone depot a zeroed or refused last sector, an emptied or deleted segment, and a refused `open-spans`: it never denied a confirmed write, and healed from its train. Some 90 restarts with kills, alternating with 0b2edc2, were never taken for damage. Reading showed that an `open-spans` which could not be written stayed out of date for good, and its mend was only read. Still open: a depot that goes back to 0b2edc2 while it waits for a lost end forgets the loss, and then denies those writes on this build too, until its train returns.
 
 ## Cost
 

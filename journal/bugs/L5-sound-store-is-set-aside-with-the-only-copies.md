@@ -24,7 +24,7 @@ If a store is set aside all the same, `tideline salvage` reads its tables (`Tabl
 
 ## Attack
 
-None yet.
+Deleted `log/`, `store/`, `CURRENT` or the lineage, and cut the lineage or the MANIFEST short: nothing was denied or lost. After a kill in a flush, L20's first mend set the sound store aside when `log/` was lost, and 100 unsent writes did not reach the depot. That was mended and rechecked.
 
 ## Cost
 

@@ -27,7 +27,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+On a wiped train, the read routes, HEAD, `wait_for` with its own tag, a patched and a deleted record, conditions in a batch, and the commands with and without `--allow-partial` were tried. All answered as rule 1 says. A partial backup came up as restoring once it was restored. Nothing was found.
 
 ## Cost
 

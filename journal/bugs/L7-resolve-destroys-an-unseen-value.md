@@ -26,7 +26,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+Only read. No way was found for either client's `resolve` or the status page to replace a value that was not shown. A bare `patch --resolves` without `--if-match` still can, as the help says.
 
 ## Cost
 

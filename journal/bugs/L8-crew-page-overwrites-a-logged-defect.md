@@ -28,7 +28,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+In Chromium, a defect whose answer was lost was marked fixed, and logged again in the same words. The page took the 412 for success, and dropped it. That was mended and rechecked.
 
 ## Cost
 

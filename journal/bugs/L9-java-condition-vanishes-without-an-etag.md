@@ -25,7 +25,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+An empty `If-Match`, an empty `--if-match` and a repeated key were all refused. But `"if_match":null` in a batch made no condition, and overwrote the record. That was mended and rechecked, and the commands of 0b2edc2 still write. The clients' own checks were only read.
 
 ## Cost
 

@@ -34,7 +34,7 @@ A forged snapshot can also still erase records that the fleet already had, as fo
 
 ## Attack
 
-None yet.
+A hand-made stolen train forged deltas under an honest train's clock. A claim that stopped short of the train's last tick lost 5 of 20 saved writes, the copy of a patch that sets nothing left two replicas different, and a later version that put off the copies lost all 20 to a cut of the log or a clean stop; all three were mended and rechecked (the first only in a fleet that has revoked somebody, the second only where no sent value of that clock stands). An honest fleet with a revocation, neighbours, cuts, wipes and snapshots took 116,000 writes with no clock given up wrongly. The half with a restart is still open; a run showed that writes under a clock which the fleet has not heard of survive forged deltas and a restart, so a new clock for each tunnel is a mend left to try.
 
 ## Cost
 

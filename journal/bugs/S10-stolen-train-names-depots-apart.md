@@ -22,7 +22,7 @@ On a link with a certificate, a replica goes by its own `--fleet` alone. It adop
 
 ## Attack
 
-None yet.
+The script was run again, and passed, and by reading a thief has no other way to name a depot. The cost deserves a warning before an upgrade: if two fleets share an authority, and only their depots have `--fleet`, trains that meet as neighbours can now merge their data. That was only read.
 
 ## Cost
 

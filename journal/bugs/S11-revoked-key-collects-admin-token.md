@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+The script was run again, and passed. By reading, without `http-tls` the token still goes to whoever holds the port, where the documents said that it goes only to the replica. The documents were put right.
 
 ## Cost
 

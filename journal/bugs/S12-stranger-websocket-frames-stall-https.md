@@ -24,7 +24,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+The script was run again, and the slowest write took 0.1 s. A flood of refused upgrades without TLS did no harm either. The handler was read, and nothing was found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The runbook's command has `-m 700`.
 
 ## Attack
 
-None yet.
+A folder that `restore` makes itself has mode 700, and exports and backups have 600. No other command in the documents makes an open data folder.
 
 ## Cost
 

@@ -28,7 +28,7 @@ Such a snapshot also made the count of missing writes overflow, which ended ever
 
 ## Attack
 
-None yet.
+One forged snapshot with 530,000 made-up ancestors overflowed the count of writes, after which every train dropped its link for good, revocation or not. That was mended and rechecked.
 
 ## Cost
 

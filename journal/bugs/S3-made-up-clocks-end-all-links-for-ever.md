@@ -25,7 +25,7 @@ The names of writers that a snapshot or an `Ancestry` brings into the lineage ar
 
 ## Attack
 
-None yet.
+A thief that gave 9,000 made-up clocks to each of four depots at one moment left two of them refused by their hub after the revocation, with their writes unsent. That was mended and rechecked.
 
 ## Cost
 

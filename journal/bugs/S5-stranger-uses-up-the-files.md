@@ -24,7 +24,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+Floods of unread pipelined pages, refused WebSocket upgrades and unfinished bodies were tried, each of 95,000 connections or more. The depot held at most 4,420 descriptors, and answered every honest health check within about 2 s.
 
 ## Cost
 

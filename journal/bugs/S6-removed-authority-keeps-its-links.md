@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+The script was run again, and passed. Otherwise only read, and nothing was found.
 
 ## Cost
 

@@ -27,7 +27,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+The first mend made a new bug: it put an unsigned list's serial numbers into a hash set before checking the signature. Four lists with colliding numbers kept an honest write from the depot for over 60 s after the thief was revoked. That was mended and rechecked. A list of 100,000 nested sequences did no harm.
 
 ## Cost
 

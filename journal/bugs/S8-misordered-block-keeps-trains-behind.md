@@ -22,7 +22,7 @@ A block from a peer is refused if a clock's first row comes before the write tha
 
 ## Attack
 
-None yet.
+Only read. Nothing found.
 
 ## Cost
 

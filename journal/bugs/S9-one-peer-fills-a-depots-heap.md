@@ -22,7 +22,7 @@ Unfinished frames come out of the share of [C1](C1-upload-storm-kills-depot.md),
 
 ## Attack
 
-None yet.
+Only read, with C1. Nothing found.
 
 ## Cost
 

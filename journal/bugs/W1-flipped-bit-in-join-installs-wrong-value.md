@@ -27,7 +27,7 @@ The rest had checksums: the log, the store, the indexes, prepared, outgoing and 
 
 ## Attack
 
-None yet.
+Read `SpillFile`'s change and listed the other classes that read files back, and reran the script with `--held`. Nothing was found.
 
 ## Cost
 

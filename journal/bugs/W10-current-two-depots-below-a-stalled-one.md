@@ -24,7 +24,7 @@ A depot whose lag has lasted a second sends its fellows a map of what it is late
 
 ## Attack
 
-None yet.
+Only read, apart from the simulated chains and meshes told under W3 and W4.
 
 ## Cost
 

@@ -28,7 +28,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+Sixteen copies at once of one conditional write got one tag, the same key with other edits made a new write, and after keys had given way the refusal said so. No browser was used. By reading, a resent copy that is refused before its key is looked up (401, 403 or 408) is still reported as refused, though the first was saved. That is rare, and still open.
 
 ## Cost
 

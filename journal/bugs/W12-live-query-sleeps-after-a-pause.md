@@ -23,7 +23,7 @@ Without the cap the test fails.
 
 ## Attack
 
-None yet.
+The script was run again, and the write showed after 1.5 s. Otherwise only read. `LiveQueryTest` tests the formula of the rest, and not a running query.
 
 ## Cost
 

@@ -30,7 +30,7 @@ A train cannot tell that from a slow clock of its own. Letting the trains outvot
 
 ## Attack
 
-None yet.
+Random writes of every kind, with one clock ten years ahead, ended the same on this build, 0b2edc2 and 0.1.0, by delta and by snapshot. The first mend made a train whose clock is two minutes slow lose to an older reading, and the second let a depot that is ahead spoil its trains' stamps without writing; both were mended and rechecked. Still open: once such a depot has made one write, its trains follow it, and every record that they write to meanwhile is spoilt for good.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Nothing named what a gap in the newest segment had held, so salvage guessed from
 
 ## Attack
 
-None yet.
+Found no way for a salvaged write to overtake another, by reading. Still open, and new: if the newest segment was written by an older release and is damaged, the intact writes after the gap wait for an operator even when a depot has filled it, where 0b2edc2 delivered them. The replica does say that they wait.
 
 ## Cost
 

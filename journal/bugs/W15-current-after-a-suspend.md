@@ -22,7 +22,7 @@ Silence was timed by the monotonic clock alone.
 
 ## Attack
 
-None yet.
+Only read, and its script was rerun and passed. Nothing was found.
 
 ## Cost
 

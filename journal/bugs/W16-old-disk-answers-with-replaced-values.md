@@ -25,7 +25,7 @@ Two cases of `CopyDetectorTest` failed with the detector switched off. `rolled-b
 
 ## Attack
 
-None yet.
+A copy that was taken during a replica's last run, and written back over the same files, was not noticed, and the train answered with a replaced value. That was mended, and rechecked with real processes and a clean stop. A copy from the last minute before a crash still passes, as the limits say.
 
 ## Cost
 

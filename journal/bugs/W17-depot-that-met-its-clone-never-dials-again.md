@@ -23,7 +23,7 @@ It is so only if the greeting has this run's instance, and is dialled again ever
 
 ## Attack
 
-None yet.
+Only read, and its script was rerun and passed. Nothing was found.
 
 ## Cost
 

@@ -23,7 +23,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+A 200 without `Tideline-State` was still believed: an empty one made `export --overwrite` empty the good file and exit with 0, and `query --count` printed 0. That was mended, and the export was rechecked. The new commands still work against 0b2edc2.
 
 ## Cost
 

@@ -24,7 +24,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-None yet.
+The script was run with the real nginx, and all five exports that were cut short failed as they should. Nothing was found.
 
 ## Cost
 

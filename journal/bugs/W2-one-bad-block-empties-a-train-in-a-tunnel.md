@@ -30,7 +30,7 @@ A store also opens around a table whose end is damaged or refused. It still cann
 
 ## Attack
 
-None yet.
+Beside a bad block, reads, scans, queries, counts, exports and backups were right, or failed openly. Three findings were mended and rechecked: every write got 503 once a compaction had met the block, a train gave up its store for a depot whose own was damaged, and one bit near the end of any table emptied a train at its next start. After that last mend, 18 trials of damage to a table's end gave no wrong answer. Still open: a *refused* sector at a table's end empties a train in a tunnel.
 
 ## Cost
 

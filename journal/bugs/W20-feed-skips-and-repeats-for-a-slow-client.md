@@ -24,7 +24,7 @@ So the rest of the first was skipped, and the cursor fell short by as many write
 
 ## Attack
 
-None yet.
+Four slow readers of a real depot's feed, two of them of one collection, got each of 60,000 writes once and in order. They were not run against the old code, so this does not show that they reach the race. Reading the new code beside the log's reads found no way for the cursor to skip or go back.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A snapshot reaches the store first, and the log's maps after it. The feed learnt
 
 ## Attack
 
-None yet.
+Nobody has tried to break this mend yet, but for the history check, which found the bug.
 
 ## Cost
 

@@ -24,7 +24,7 @@ Three cases of `BacklogTest` failed on the code before the mend. The four for re
 
 ## Attack
 
-None yet.
+A backlog was forgotten one depot further on: once the depot in between was stopped, or its train failed over, real processes said `current` and 404 with 4,001 of 8,002 records. The simulator also showed a false `current` of 15 ms in a mesh of five, a claim that a power cut lost on a slow disk, and a train let off too early; all four were mended and rechecked. The first mend let two depots wait for each other after the holder was retired, which was mended and rechecked in the simulator too. Still open, and in the limits: a train that was cut short stays `catching-up` at a depot of version 3, even after the holder has come back empty.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A depot marks its maps as no word while it is offline, or behind a linked depot 
 
 ## Attack
 
-None yet.
+In the simulator one full or slow depot in a mesh of four could keep a replaced depot or a new train `restoring`, and healthy depots `catching-up`, for as long as it lasted, since a lag that had been shared for a moment stayed shared. That was mended, and rechecked on ten seeds of each case. No way to end restoring on a depot's word against rule 2 was found.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Only `--new-fleet` founds a fleet. Without it the depot needs a sound depot's wo
 
 ## Attack
 
-None yet.
+Replacing a hub by the runbook revokes its certificate, which made its trains forget every depot that it had named, so the empty hub said `current` and 404 for a write that its spoke had confirmed. That was mended, and rechecked with real processes under TLS. A rolling upgrade from 0b2edc2 and back, for a hub and for a lone depot, with depots and trains wiped on the way, converged at every step.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Founding also needs `--new-fleet`, and all that each linked replica had when its
 
 ## Attack
 
-None yet.
+A depot on a new disk whose peer was dead for good was told to retire an address, which that command refuses, so it stayed `restoring`. The status now says to take that peer out, and following it was rechecked with real processes. The rules for `--new-fleet` were only read, and nothing was found in them.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A depot is `offline` without a link to any peer or fellow, until that link's fir
 
 ## Attack
 
-None yet.
+Its first script was rerun and passed. In the simulator a depot that died under load left the other three, and their trains and a yard, `current` on ten seeds. Nothing was found.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The own writes that a handshake shows are saved in [the account of gaps](../know
 
 ## Attack
 
-None yet.
+Its script was rerun and passed. In the simulator a wiped train whose neighbour was then wiped too became `current` without an operator. Nothing was found.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A named lag counts on a standby link too, if this depot lacks its witness, and l
 
 ## Attack
 
-None yet.
+Only read, apart from the simulated meshes told under W3 and W4.
 
 ## Cost
 

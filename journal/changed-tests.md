@@ -1,0 +1,101 @@
+# Changed tests, judged
+
+Someone who wrote none of the changes read every change from 0b2edc2 to 33c2869 to a test, oracle, audit scenario or reproducer that existed then, going by the diff and not by its authors' list.
+The question was whether each is as strict as before, or differs only as far as a decided rule or a mended bug requires. "Rule n" is one of the eight changes of behaviour that were decided for this round.
+A verdict rests on reading, unless it says that something was run.
+
+## Still weaker
+
+- **Random runs that destroy data may be helped by `accept-loss`, and one reason for it is taken on trust.** Where a replica names the writes that it waits for, the ledger proves that no disk has them. Where all depots are restoring and one only says that damage took writes which nothing names, its word is enough. A depot that said so wrongly would be let off. The help can also come while writes are still running, before promise 4's minute begins, and it restarts the minute for recovery under load. Runs that destroy nothing get no help.
+- **The history check excuses a 503 from a damaged store without knowing which rows are damaged.** It now fails if more than half of 20 or more records are refused. A replica that refused a third of its sound records would pass, and so would one that refused every query.
+- **While the highest stamp is over a minute ahead, the simulator gives a stamp only lower bounds:** the wall clock, and its record's highest. It used to know each stamp exactly. W13's mend needs some of that freedom, but random runs would not notice W13 coming back. Only its own tests and the history check would.
+
+Two more things are no weaker than at 0b2edc2, but are not guarded:
+
+- `StoreFaultTest.norDoesOneThatTheDiskRefuses`, which was new in this session, was deleted with no reason given. Put back, it passes, but by a wrong file size and not by a refused read, so it did not test its case. Opening a store around a table that the disk refuses (W2) therefore has no ordinary test.
+- `SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime` still depends on its seed. It failed on 1 of 6, so a change to `sync` can turn CI red by chance.
+
+## Found weaker, and made strict again
+
+| test | what had changed | verdict |
+|---|---|---|
+| `Convergence.require` | Each `accept-loss` began promise 4's minute again, for the data too. | Mended: the data must be identical in the first minute, and only then may the operator act. |
+| `CheckedWritePreparer`, `ShippedStore` | Any stamp above its own record's passed, at all times. | Mended: exact again, unless the highest stamp is over a minute ahead. |
+| `StateAudit` | A train whose depots were all retired could say `current` with no link. | Mended: only a depot is excused. |
+| `LinkFuzzTest` | The impostor was revoked before anything was checked. | Mended: the writes must flow within a minute without that. Only the states wait for it, as rules 2 and 5 require. |
+| `LinkFramesTest`'s fuzz test | It did not compare the bytes of a spooled frame. | Mended. |
+| The history check's `meets_damage` | After 16 bad bytes, any number of refusals was excused. | Partly mended: see above. |
+
+None of these was hiding a bug that the review could find. With the first three made strict, 1,800 random seeds passed on 897b68f, and 30 with the real store. The stricter `LinkFuzzTest` passed too.
+
+## The simulator's oracles and random runs
+
+| test | what changed | verdict |
+|---|---|---|
+| `StateAudit`, `PeerClaims` | Debts outlive their links, empty depots are no longer excused, and a train at a cut-off depot must be offline. A train may vouch for a depot. | Stricter, but for the train's word, which rule 3 requires. |
+| `Ledger.excuseUnrelatedPast` | Taken out (W14). | Stricter. |
+| `FreshnessAudit` | New in random runs. | Stricter. |
+| `WireTap.checkVerdict` | A peer that lacks writes which are damaged in the log may be refused a delta. | Required by L3. It takes the log's own word for what is damaged, but random runs fail on any report of damage, so a false one is caught there. |
+| `FaultsUnderLoad` | One run in three heals with the writes stopped, and so skips the check of recovery under load. | Sound: that is promise 4's own case, which no run had. The other check now has about 200 of CI's 300 seeds. |
+| `RandomRun` | One uncrowded run in six begins with a long gap. Only one depot may found the fleet. Old replicas speak version 2 or 3. | As strict. The seeds and the milestones that must be reached are the same. |
+
+## Scripted simulator tests
+
+| test | what changed | verdict |
+|---|---|---|
+| `DepotLinkTest.noTrainMovesToADepotThatLacksItsBacklog` | Waits for the backlog and not for `current`, and asserts that no train moved. | Required by rule 4, and as strict. Run with the product's guard taken out, it fails on 2 seeds of 2. |
+| `DepotLinkTest`'s bounds on time, `SlowDepotTest` | Nothing. | Unchanged: no limit was raised. |
+| `SnapshotChainTest.trainsGoOnSharingScans…` | The trains' links are slow, so that all four are in mid-transfer. | As strict. Run with the mend that it guards undone, it fails on 6 seeds of 6. |
+| `SnapshotChainTest.loseLogOfUnsent` | Deletes the segments, where any damage used to do. | Required by L3. Same assertions. |
+| `LiveStreamTest.aTrainIsNeverSentItsOwnWrites…` | No lane is ever slow. | Narrower, but the old form was wrong: it failed on 8 seeds of 40 for harmless reasons. Run with the uploads joined to the fleet's block, it fails on 4 seeds of 4. |
+| `MixedVersionsTest.anOldReplicaIsNever…`, `BusyYardTest.aSlowTrain…`, `InterruptedSnapshotTest.writesThat…Staged` | A delay that the case needs is now always there, and not only on most draws. | As strict. Same seeds and assertions. |
+| `CrashPointsTest.aBacklog…` | Cuts the power from the backlog's first message on, and not from its second. | As strict: it begins earlier and ends at the same place. |
+| `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…` | Expects no compacted transfer, where it expected one. Still no snapshot. | Required by rule 7. |
+| `CompactionTest.aDepotThatRestartsInAPartition…` | The partition lasts 18 s and not 120 s, and has a third depot. | Required by rule 7, which ends the wait within 30 s. Two new tests hold that bound. |
+| `CompactionTest.afterTwoAbandonedTransfers…` | Each side has a second depot. | Required by rule 7. Same assertions. |
+| `StatesTest.aDepotWithdrawsWhatItLacks…` (renamed), `AbsentFellowTest`'s two scrapped fellows, `UnsentWritesTest.anInstallConfirmsNothing…` | `offline` or `restoring` at a cut-off depot, where they expected or awaited `current`. The fellow is retired. | Required by rules 2, 4 and 5. |
+| `IdentityTest`, `LoneSurvivorTest` | New depots get `--new-fleet`. The oracle is told of a retirement. | Required by rules 3 and 4. |
+| `ScrubTest.aSegmentBeyondRepair…`, `DiskFaultTest.widerDamage…` | The segment must be kept, where it had to be cut. Still one snapshot. | Required by L3. |
+| `BoundsTest.afterASoak…` | One more file is allowed, of under 2,000 bytes. | Required by L4's mend. |
+| `StolenTrainTest` | Its thief has moved to a file of its own. | No test was deleted. |
+
+## Other modules
+
+| test | what changed | verdict |
+|---|---|---|
+| `LogDamageTest` | An unreadable sector and wide damage are served round, and nothing is cut. The new file of spans is left out of the 90% of flipped bits that must be noticed. | Required by C2 and L3. Every bit is still flipped, and none may give a wrong write. |
+| `SalvagedLogTest`, `UnreadableSalvageTest` | Follow the new interface. A refused read no longer throws. | As strict, and four cases are new. |
+| `OnlyCopyTest`, `NewerFormatsTest`, `RecoveryFromDamageTest.writesBehindOneThatNobodyHas…` | A wait ends with `accept-loss`. The last demanded `current` with the replica's own writes in salvage. | Required by rules 2, 3 and 8 and by L5. The old form of the last demanded L2. |
+| `ConditionalWritesTest`, `IndexesTest`, `RotTest`, `SecurityTest`, `TwoReplicasTest`, `OldFoldersTest`, `OldLinksTest`, `OperatorIT`, `DiskFaultsIT`, `NeighbourDiscoveryIT`; the lab's readers | Read a restoring replica with `allow_partial`. | Required by rule 1. They assert the same data. `SecurityTest` now also demands a 200, so that a refusal cannot pass for "does not contain". |
+| `MdnsPresenceTest.aFloodOfStrangersRecordsIsNoticed` | Deleted, with the mechanism that it tested. | Its replacement asks more: the flood is not kept, and trains are found through it. |
+| `LineageMemoryTest`, `ReplicaOptionsTest`, `TidelineTest`, `records.test.ts`, `PageIT`, `ScriptedReplica`, `ProtocolVersionsTest`, `MergeModelTest`, `ReadSchedulerTest` | Follow mends (W1, S11, L7, W18) or new signatures. | As strict, or stricter. |
+| Tests that need mounts, namespaces, root or native sockets | Fail under CI, where they skipped. | Stricter. |
+| Planted bugs `neighbour-affects-state`, `reused-tick`, `store-salvage-jumps-gap`, `neighbour-writes-dropped` | Written anew for the changed code. | The same bugs. The first two were planted and run, and both were caught. The other two were only read. |
+
+## The audit, the history check and the reproducers
+
+| test | what changed | verdict |
+|---|---|---|
+| The audit's `Replica.call` | Asks again with `allow_partial` after a 503 from a restoring replica. | Required by rule 1. `empty_and_old_disks` now demands those 503s. |
+| `states_down_a_chain`, `moving_to_another_depot`, `between_partitioned_depots` | `catching-up` or `offline` in place of `current` or `catching-up`. A second depot on each side. | Required by rules 5, 4 and 7. The first used to demand W3. |
+| `worse_damage` | A garbled `replica.properties` must start and converge. With its copy garbled too, it must still refuse. | Required by C2. |
+| `queries_under_faults` | Waits for an index to be saved before it copies the disk. | As strict. |
+| `lone_depot_wiped`, `every_depot_wiped`, and the three set-ups in which a wiped depot founds a second fleet | A wiped depot must be `restoring`. Those three give it `--new-fleet` again. | Required by rule 3. The first used to demand W5. Same checks of the data. |
+| `undoing_a_mistake` | Reads its restored copy with `allow_partial`. | Required by rule 1. |
+| The history check: wrong clocks | Real time is not held against records that a wrong clock has written to. | As strict: the fault is new, and it writes to 40 records that are set apart. |
+| The history check: `accept-loss` | Its operator accepts a loss that the run itself caused. | Required by rule 8. It never acts before the data is identical or the minute is up. |
+| The history check: storms | A stormed depot's stated rate is 1,000 Mbit/s and not 30. | As strict: the fault is new, and its 700 MB need three minutes at 30 Mbit/s. |
+| `rogue.py` | Reads the greeting's version as a varint, and not as two bytes. | Right. The old copy cannot link with protocol 4, so **a pass with the old copy proves nothing**. |
+| `export-behind-a-proxy-is-cut-short` | Its proxy passes `Tideline-State` on. | Stricter. Since W18 the old form passed without reaching its case. |
+| `stolen-train-delays-its-revocation` | Waits for all of the thief's open links to end, and not for its first. | As strict: the same 45 s and the same four checks. It is inconclusive if no link is open. |
+| `forged-snapshot-erases-unsent-writes` | Has a new mode, `--restart`. | Stricter. The old modes are unchanged. |
+
+## Three tests that were narrowed before this round
+
+None hides a lost write, a wrong answer or a breach of the five promises. In all three the test gave way, and the documents were brought into line afterwards.
+
+| test | what changed | verdict |
+|---|---|---|
+| The audit's idle yard (3e79cf8) | Writes keep coming while it waits for the trains to form a tree again. | The old form followed a document that was wrong. The code already chose, on purpose, to go on avoiding a failed fetcher while the fleet is idle, when there are no bytes to save. The train is served by its own depot meanwhile. The wait is still 90 s, and the checks of `current` are unchanged. |
+| `ReclaimTest.theSpaceOfDeletedLargeRecordsIsFreed` (e14fbf6) | 18 MB must fall to 3 MB within a minute, where 3 MB had to fall to 100 KB at once. | The old form was right for its code, and the same commit made the store keep up to 16 MB, or an eighth, of deleted large records. So it hides a real loss of function, which is bounded and is in `docs/limits.md`. Run 14 times over in one store, the old workload left 3.9 MB after the first round and never more than 15.5 MB. No test holds the bound for small amounts, and the new form no longer restarts the store. |
+| `TopKeysTest.valuesThatShareALongStart…` (e54f2d2) | The shared starts have 5 lengths and not 20. | The old form was right, and found a real cost: of 20 runs, one read 1,101 records again, against a limit of 600. All 20 sorted correctly. It is speed only, and `docs/limits.md` has it. |
