@@ -15,6 +15,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 `Outbound` keeps the heads that have vanished from the maps of its link, and counts them as held.
+At first it kept earlier heads even beside a map whose clocks were all known, which gave wrong verdicts to the stub of `bench verdicts`, whose maps go back (`BenchIT`). That narrowing came after the attack.
 
 ## Test
 

@@ -269,7 +269,10 @@ public final class Outbound {
         List<Tag> gone = lastMap.notPlainlyIn(map).heads().stream()
                 .filter(head -> env.lineage().knows(head.clock()))
                 .toList();
-        superseded = gone.isEmpty() ? superseded : superseded.join(ClockMap.of(gone), env.lineage());
+        // A map of known clocks says all that the peer holds by itself, and nothing earlier may add to it.
+        if (!gone.isEmpty() && !env.lineage().knows(map)) {
+            superseded = superseded.join(ClockMap.of(gone), env.lineage());
+        }
         lastMap = map;
     }
 
