@@ -13,8 +13,9 @@ The two commits ran alternately, three times each, on a quiet 32-core AMD EPYC v
 | | its clients' write p99, ms | 25.5, 26.7, 32.2 | 32.7, 31.6, 28.8 |
 | `local-writes --seconds 6` | thousand writes a second, singly | 29.2, 24.6, 25.1 | 27.0, 27.5, 25.6 |
 | | thousand writes a second, in batches | 280, 237, 289 | 283, 269, 272 |
+| `storm --trains 39`, with a tenth of the writes and 100 handshakes; mended is `a18a1d8` | seconds to current | 27.2, 17.4, 15.8 | 28.6, 17.6, 15.0 |
 
-In every row the two ranges overlap. By the medians, a catch-up is 4% slower, and a train's own writes are safe a quarter of a second later.
+In every row the two ranges overlap. By the medians, a catch-up is 4% slower, and a train's own writes are safe a quarter of a second later. The storm's host was busy during its first pair of runs, and no link was capped.
 
 ## Availability
 
@@ -29,7 +30,8 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. | L12 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
-| A long queue at a full link moves towards equal shares. | C3 |
+| A long queue at a full link moves towards equal shares. | C3, C35 |
+| A replica that gives up a damaged store while one of two depots is down gives 503 until that depot is back. | W2 |
 | The store has 573 MB of the default heap, where it had 819. The lineage stays in memory. | C1, W1 |
 
 ## Formats and protocol

@@ -34,10 +34,12 @@ From 0b2edc2:
 - Each piece of a whole snapshot resends the whole lineage. A tail is never compacted, and may not fit the disk. The log's index takes heap for each segment, in no share.
 - An index and a model disagreed twice in 13,700 queries, while writes went on. The planted bug `store-index-kills-the-dead` escapes the audit.
 
-Seen while the mends were being made, on builds that were never on the main branch. A seed replays only on the build that it ran on.
+Seen while the mends were being made. A seed replays only on the build that it ran on.
 
-- In 2 random fleets of about 3,000, a replica said `current` without old writes of a depot's, 2.5 s after that depot went into a tunnel. In one more, every replica stayed `restoring`.
-- After the history check's storm with a narrow `--uplink` (seed 304), one depot stayed `catching-up` for 110 s although the data had converged.
+- In 2 random fleets of about 3,000, on an engineer's branch, a replica said `current` without old writes of a depot's, 2.5 s after that depot went into a tunnel. That did not show in 4,000 fresh seeds at a18a1d8.
+- After the history check's storm with a narrow `--uplink` (seed 304, at 897b68f), one depot stayed `catching-up` for 110 s although the data had converged.
+- Twice, a request that was under way when a damaged store was replaced got no answer (seeds 307 and 409).
+- `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.
 
-Tests that still fail on seeds other than their own, so that a change to `sync` can turn them red: `SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime`, three of `DepotLinkTest`'s bounds on time, and,
+Tests that have failed on seeds other than their own, so that a change to `sync` can turn them red: `SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime`, three of `DepotLinkTest`'s bounds on time, and,
 once in 80 to 160 seeds, two cases of `FetcherTest`. In the first two it is the scheduler that misses the bound, so they are left as they are.

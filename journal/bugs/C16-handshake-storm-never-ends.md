@@ -21,7 +21,7 @@ A depot no longer visits all its links for each train's heartbeat, and handshake
 
 `HandshakeStormTest` fails at 0b2edc2. `handshake-storm-never-ends` **still failed** on its limit of 60 s, and was only ever run on a crowded machine. At 0b2edc2 the storm never ended.
 With a load of about 50 on 32 cores, and before the sharing, all 2,340 trains were level after 80 s, no link ended, and clients waited 0.9 s at most.
-With a load of 168, and the sharing, that took 69 s, but 266 links ended and a client waited 11.9 s. Whether the load or the depot's heap caused that is not known. It needs a run on a quiet machine.
+With a load of 168, and the sharing, that took 69 s, but 266 links ended and a client waited 11.9 s. Whether the load or the depot's heap caused that is not known. At a18a1d8, on a far quieter machine, it passed: all were level after 48 s. That is one run, so it stays open.
 
 ## Attack
 

@@ -2,7 +2,9 @@
 
 Status: partly mended
 
-Scripts: `torn-sector-takes-the-last-commits`, `going-back-forgets-a-lost-end`
+Scripts: `torn-sector-takes-the-last-commits`
+
+CI does not run `going-back-forgets-a-lost-end`, which is beside it and needs a built 0b2edc2 in `OLD_HOME`.
 
 ## How it showed
 

@@ -23,6 +23,7 @@ A process that has written to 65,536 records that are far ahead goes back to the
 **Still open.** If it is a depot that is ahead, and it writes, its trains follow it for as long as it stays wrong, and every record that they write meanwhile is spoilt for good.
 The check of histories met it too, as older readings that beat newer ones. It came back with `FleetTime`, which was kept because without it a slow train does worse than at 0b2edc2, and with it no case is known to.
 A train cannot tell that from a slow clock of its own. Letting the trains outvote the depot was turned down, since trains that all woke in 1970 would then take a right depot with them.
+The history check found a second way: a `latest` write to a record that cannot be read gets the highest stamp, and so beat a delete that was made 15 s later.
 
 ## Test
 

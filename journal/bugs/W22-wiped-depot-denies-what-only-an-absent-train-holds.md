@@ -1,0 +1,30 @@
+# W22. A replica that has lost its disk denies writes that only trains out of reach hold
+
+Status: open
+
+Scripts: `wiped-depot-denies-what-only-an-absent-train-holds`
+
+## How it showed
+
+In [the history check](../checks/2027-01-05.md), seeds 406 and 512 (B19, B20). A depot with a restored or empty disk caught up from a sound fellow, and said `current` without writes that it had once held.
+It was `restoring` again once a train showed it writes of its own.
+
+## Cause
+
+Nothing that it can reach knows of those writes. All that it sees is the same as if they had never been made.
+
+## Mend
+
+None is possible while the word of one sound depot ends restoring. The only other way is to wait for every train that it might have served, and so for any length of time, giving 503 meanwhile.
+
+## Test
+
+Its script, which passes with `--control`.
+
+## Attack
+
+None yet.
+
+## Cost
+
+None.
