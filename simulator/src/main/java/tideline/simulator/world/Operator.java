@@ -6,7 +6,6 @@ import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.Claim;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedGaps;
-import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
@@ -17,6 +16,8 @@ import tideline.sync.model.Wait;
  */
 public final class Operator {
     /** Time for every peer to come back, and for the claims of those that have lost their disks to lapse. */
+    private static final int REPORTS_RETURNS = 4;
+
     private static final long PATIENCE_MILLIS = 25_000;
 
     private final Fleet fleet;
@@ -55,7 +56,7 @@ public final class Operator {
     private boolean mustLapse(Claim claim) {
         return !fleet.hasClones()
                 && fleet.machines().stream()
-                        .allMatch(machine -> machine.settings().linkVersion() == ProtocolVersions.NEWEST)
+                        .allMatch(machine -> machine.settings().linkVersion() >= REPORTS_RETURNS)
                 && fleet.machinesThatAre(Role.DEPOT).stream()
                         .anyMatch(
                                 depot -> depot.toString().equals(claim.holder().name()));

@@ -27,15 +27,16 @@ class ProtocolVersionsTest {
         assertEquals(2, read("02"));
         assertEquals(3, read("8200"));
         assertEquals(4, read("828000"));
-        assertEquals(4, read("82808000"), "a later release that speaks 2 to 5");
-        assertEquals(4, read("8400"), "a later release that speaks 4 and 5");
+        assertEquals(5, read("82808000"));
+        assertEquals(5, read("8280808000"), "a later release that speaks 2 to 6");
+        assertEquals(5, read("8500"), "a later release that speaks 5 and 6");
     }
 
     @Test
     void withNoneInCommonBothRangesAreNamed() {
         assertEquals(
-                "versions 5 to 6 of the protocol cannot link with versions 2 to 4",
-                assertThrows(MalformedException.class, () -> read("8500")).getMessage());
+                "versions 6 to 7 of the protocol cannot link with versions 2 to 5",
+                assertThrows(MalformedException.class, () -> read("8600")).getMessage());
         assertThrows(MalformedException.class, () -> read("01"));
     }
 
