@@ -15,8 +15,10 @@ import tideline.sync.model.Wait;
  * writes that no disk has, or no sound replica is left. Any other fleet must recover by itself.
  */
 public final class Operator {
-    /** Time for every peer to come back, and for the claims of those that have lost their disks to lapse. */
+    /** The first version of the protocol in which a depot's return is reported. */
     private static final int REPORTS_RETURNS = 4;
+
+    /** Time for every peer to come back, and for the claims of those that have lost their disks to lapse. */
 
     private static final long PATIENCE_MILLIS = 25_000;
 
