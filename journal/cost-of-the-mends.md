@@ -27,6 +27,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A depot that dies while it sends a backlog which nobody else has keeps its takers `catching-up`, until it is back or retired. | W3 |
 | A replica that has lost a write of its own stays `restoring` until an operator comes. So do writes behind a gap of which nothing is known. | L2, W14 |
 | A stolen train can keep a peer `restoring` until it is revoked. | W8 |
+| Names that were retired at a depot which is later revoked must be retired again, unless its fellows list it as a peer. | S17 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. | L12 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |

@@ -180,7 +180,7 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
         boolean mayLackTls = !spoken && certificate == null;
         String reason = Objects.requireNonNullElse(
                 failure, mayLackTls ? "closed by the peer without a word: does it use --tls?" : "closed by the peer");
-        reportEnd = () -> connection.lost(reason);
+        reportEnd = () -> connection.ended(reason);
         report();
     }
 
@@ -231,15 +231,14 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
         // One word back for many reads, so that a quiet link wakes the socket's thread no more than it must.
         boolean last = ++unseenReads == MAX_UNSEEN_READS / 2;
         readOrPause();
-        loop.execute(() -> {
-            connection.received(byteCount, taken);
+        loop.execute(() -> connection.received(byteCount, taken, () -> {
             if (countedBytes > 0) {
                 connection.memory().seen(countedBytes);
             }
             if (last) {
                 channel.eventLoop().execute(this::loopCaughtUp);
             }
-        });
+        }));
     }
 
     /** Once one has been lost, all that follow it are too. */

@@ -1,10 +1,13 @@
 package tideline.server.net;
 
 import io.netty.channel.Channel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.host.Connection;
@@ -21,6 +24,12 @@ final class SocketConnection implements Connection {
     /** What Netty keeps for each queued frame, roughly. */
     private static final int FRAME_OVERHEAD_BYTES = 512;
 
+    /** A link's frames keep the loop for this long, or for one frame, before everything else has a turn. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** What a link that has ended still brought gets this long. The rest is lost, as it might have been on its way. */
+    private static final long LAST_TURNS_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final Executor loop;
     private final AtomicLong queuedBytes = new AtomicLong();
     private final LinkMemory memory;
@@ -28,6 +37,12 @@ final class SocketConnection implements Connection {
     private final RateEstimator rate = new RateEstimator();
     private final List<byte[][]> early = new ArrayList<>();
     private final Runnable wake;
+
+    /** What the socket's side has told, in order. It is empty but while a turn is under way or asked for. */
+    private final Queue<Runnable> unseen = new ArrayDeque<>();
+
+    private @Nullable Long endedNanos;
+    private String endReason = "";
     private @Nullable Listener listener;
     private @Nullable Channel channel;
     private @Nullable String provenName;
@@ -140,14 +155,32 @@ final class SocketConnection implements Connection {
         early.clear();
     }
 
-    void received(int byteCount, List<byte[]> frames) {
+    /** @param then runs once they have all been looked at, or dropped */
+    void received(int byteCount, List<byte[]> frames, Runnable then) {
         if (listener != null) {
             listener.onBytes(byteCount);
         }
+        boolean awaitsTurn = !unseen.isEmpty();
         for (byte[] frame : frames) {
-            if (listener != null) {
-                listener.onFrame(frame);
-            }
+            unseen.add(() -> {
+                if (listener != null) {
+                    listener.onFrame(frame);
+                }
+            });
+        }
+        unseen.add(then);
+        if (!awaitsTurn) {
+            takeTurn();
+        }
+    }
+
+    /** As {@link #lost}, but after the frames that came before. */
+    void ended(String reason) {
+        if (unseen.isEmpty()) {
+            lost(reason);
+        } else {
+            endedNanos = System.nanoTime();
+            endReason = reason;
         }
     }
 
@@ -156,6 +189,19 @@ final class SocketConnection implements Connection {
         close();
         if (last != null) {
             last.onClosed(reason);
+        }
+    }
+
+    private void takeTurn() {
+        long startNanos = System.nanoTime();
+        do {
+            unseen.remove().run();
+        } while (!unseen.isEmpty() && System.nanoTime() - startNanos < TURN_NANOS);
+        if (endedNanos != null && (unseen.isEmpty() || startNanos - endedNanos > LAST_TURNS_NANOS)) {
+            lost(endReason);
+        }
+        if (!unseen.isEmpty()) {
+            loop.execute(this::takeTurn);
         }
     }
 

@@ -19,7 +19,6 @@ public final class Operator {
     private static final int REPORTS_RETURNS = 4;
 
     /** Time for every peer to come back, and for the claims of those that have lost their disks to lapse. */
-
     private static final long PATIENCE_MILLIS = 25_000;
 
     private final Fleet fleet;

@@ -37,6 +37,7 @@ public final class FleetTracker {
     private final DepotReport own;
     private final ReportFile file;
     private final Roster roster;
+    private final CallersRetirements callersRetirements;
     private final Map<Session, ReportExchange> exchanges = new LinkedHashMap<>();
     private final Map<Long, Long> askedMillis = new HashMap<>();
 
@@ -46,10 +47,12 @@ public final class FleetTracker {
         own = new DepotReport(env.name(), instance);
         own.confirm(env.nowMillis());
         table = new ReportTable(own);
-        file = new ReportFile(env, table);
+        callersRetirements = new CallersRetirements(env);
+        file = new ReportFile(env, table, callersRetirements);
         roster = new Roster(env, table);
         file.load();
         review();
+        callersRetirements.takeRevoked().forEach(this::unretire);
     }
 
     public void onUp(Session session) {
@@ -61,11 +64,15 @@ public final class FleetTracker {
         }
     }
 
-    public void on(Session session, FleetNews news) {
+    /** @param isListed whether the settings name that peer, which is the only proof that it is a depot */
+    public void on(Session session, FleetNews news, boolean isListed) {
         ReportExchange exchange = exchanges.get(session);
         MalformedException.unless(exchange != null, "only depots report on the fleet");
         if (news instanceof Report(var changes)) {
             askedMillis.remove(changes.edition().instance());
+            if (!isListed) {
+                callersRetirements.note(session.holder().certificate(), retiredIn(changes));
+            }
         }
         Objects.requireNonNull(exchange).on(news);
     }
@@ -84,6 +91,7 @@ public final class FleetTracker {
         Map<String, Session> byName = new LinkedHashMap<>();
         sessions.forEach(session -> byName.put(session.link().name(), session));
         byName.values().forEach(this::observe);
+        callersRetirements.takeRevoked().forEach(this::unretire);
         review();
         askedMillis.values().removeIf(millis -> env.nowMillis() - millis >= ANSWER_MILLIS);
         exchanges.forEach((session, exchange) -> exchange.tick(LinkObserver.isHeard(session)));
@@ -101,7 +109,7 @@ public final class FleetTracker {
     }
 
     public boolean isRetired(String name) {
-        return roster.isRetired(name);
+        return roster.retirementOf(name).isPresent();
     }
 
     /** This depot, and those that a chain of reported links leads to. */
@@ -140,6 +148,18 @@ public final class FleetTracker {
         }
         own.put(entry.sighting().as(RETIRED, env.nowMillis()));
         return Retirement.RETIRED;
+    }
+
+    /** Being the latest news of that replica, this counts on every depot that the retirement has reached. */
+    private void unretire(String name) {
+        roster.retirementOf(name).ifPresent(retirement -> own.put(retirement.as(GONE, env.nowMillis())));
+    }
+
+    private static List<String> retiredIn(ReportChanges changes) {
+        return changes.sightings().stream()
+                .filter(sighting -> sighting.presence() == RETIRED)
+                .map(Sighting::name)
+                .toList();
     }
 
     private void observeSelf(List<Session> sessions, ReplicaState state, long unsentWrites) {

@@ -7,6 +7,7 @@ import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
+import tideline.sync.fleet.CallersRetirements.Told;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -25,26 +26,35 @@ final class ReportFile {
     /** After a crash, links are taken to have ended at the last save. A depot that is logging keeps that recent. */
     private static final long REFRESH_MILLIS = 60_000;
 
-    private record Contents(long wallMillis, List<ReportChanges> reports) {
+    private record Contents(long wallMillis, List<ReportChanges> reports, List<Told> retirements) {
         ByteWriter write() {
-            return new ByteWriter().varLong(VERSION).signedLong(wallMillis).list(reports, ReportChanges::writeTo);
+            return new ByteWriter()
+                    .varLong(VERSION)
+                    .signedLong(wallMillis)
+                    .list(reports, ReportChanges::writeTo)
+                    .list(retirements, Told::writeTo);
         }
 
         static Contents readFrom(ByteReader in) {
             MalformedException.unless(in.varLong() == VERSION, "unknown version");
-            return new Contents(in.signedLong(), in.list(ReportChanges::readFrom));
+            return new Contents(
+                    in.signedLong(),
+                    in.list(ReportChanges::readFrom),
+                    in.remaining() == 0 ? List.of() : in.list(Told::readFrom));
         }
     }
 
     private final Environment env;
     private final ReportTable table;
+    private final CallersRetirements retirements;
     private long intervalMillis = INTERVAL_MILLIS;
     private long triedMillis;
     private long changesSaved = -1;
     private long logEndSaved;
     private int underWay;
 
-    ReportFile(Environment env, ReportTable table) {
+    ReportFile(Environment env, ReportTable table, CallersRetirements retirements) {
+        this.retirements = retirements;
         this.env = env;
         this.table = table;
         triedMillis = env.nowMillis() - INTERVAL_MILLIS;
@@ -62,6 +72,7 @@ final class ReportFile {
         ChecksummedFile.parse(bytes, Contents::readFrom).ifPresent(saved -> {
             long downMillis = Math.max(0, env.loop().wallMillis() - saved.wallMillis());
             saved.reports().forEach(report -> table.apply(report, env.nowMillis() - downMillis));
+            saved.retirements().forEach(told -> retirements.note(told.certificate(), told.names()));
         });
     }
 
@@ -86,7 +97,8 @@ final class ReportFile {
                 env.loop().wallMillis(),
                 table.all().stream()
                         .map(report -> report.changesAfter(0, triedMillis))
-                        .toList());
+                        .toList(),
+                retirements.all());
         Supplier<Integer> write = () -> {
             byte[] bytes = ChecksummedFile.toBytes(contents.write());
             return DiskRoom.suffices(() -> env.storage().disk().replace(NAME, bytes)) ? bytes.length : 0;

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,13 +61,13 @@ final class Roster {
     }
 
     /** Without working out the whole list, since it is asked often. */
-    boolean isRetired(String name) {
+    Optional<Sighting> retirementOf(String name) {
         return table.all().stream()
                 .flatMap(report -> Stream.ofNullable(report.sightingOf(name))
                         .map(each -> new Entry(each, report, table.isLive(report))))
                 .max(WORTH)
-                .filter(entry -> entry.sighting().presence() == Sighting.Presence.RETIRED)
-                .isPresent();
+                .map(Entry::sighting)
+                .filter(sighting -> sighting.presence() == Sighting.Presence.RETIRED);
     }
 
     FleetView view() {

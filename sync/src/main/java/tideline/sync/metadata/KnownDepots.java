@@ -38,6 +38,9 @@ public final class KnownDepots {
     private final Environment env;
     private final SortedMap<String, Sighting> byName = new TreeMap<>();
 
+    /** They count for nothing, but are kept, since a retirement may turn out to have been a thief's. */
+    private final SortedMap<String, Sighting> retired = new TreeMap<>();
+
     public KnownDepots(Environment env, List<KnownDepot> saved) {
         this.env = env;
         for (KnownDepot depot : saved) {
@@ -53,26 +56,33 @@ public final class KnownDepots {
 
     public void hearOf(List<String> names, Claim.Holder teller) {
         names.stream()
-                .filter(name -> !byName.containsKey(name))
+                .filter(name -> !byName.containsKey(name) && !retired.containsKey(name))
                 .forEach(name -> put(name, new Sighting(HEARSAY, env.nowMillis(), false, teller.certificate())));
     }
 
     public void forgetHearsay() {
         byName.values().removeIf(depot -> !depot.isFellow());
+        retired.values().removeIf(depot -> !depot.isFellow());
     }
 
     /**
-     * Forgets those that are gone for good. A train keeps its names though its depot is revoked, which is the first step
+     * Forgets those that are revoked, and sets aside those that are retired. A train keeps its names though its depot is revoked, which is the first step
      * in replacing that depot, and so just when they are needed.
      */
     public void review(Predicate<String> isRetired) {
-        byName.entrySet()
-                .removeIf(depot -> !depot.getValue().isLinked()
-                        && env.isDepot()
-                        && (isRetired.test(depot.getKey())
-                                || env.host()
-                                        .revocations()
-                                        .isRevoked(depot.getValue().certificate())));
+        if (!env.isDepot()) {
+            return;
+        }
+        byName.putAll(retired);
+        retired.clear();
+        byName.values()
+                .removeIf(depot -> !depot.isLinked() && env.host().revocations().isRevoked(depot.certificate()));
+        byName.forEach((name, depot) -> {
+            if (!depot.isLinked() && isRetired.test(name)) {
+                retired.put(name, depot);
+            }
+        });
+        byName.keySet().removeAll(retired.keySet());
     }
 
     public List<String> names() {
@@ -97,13 +107,17 @@ public final class KnownDepots {
     }
 
     public List<KnownDepot> all() {
-        return byName.entrySet().stream()
+        return Stream.concat(byName.entrySet().stream(), retired.entrySet().stream())
                 .map(entry -> describe(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
     /** A folder that was seeded from a fellow's backup lists this depot itself. */
     private void put(String name, Sighting depot) {
+        retired.remove(name);
+        if (byName.size() + retired.size() >= Membership.MOST_DEPOTS - 1 && !byName.containsKey(name)) {
+            retired.pollFirstEntry();
+        }
         if (!name.equals(env.name()) && (byName.size() < Membership.MOST_DEPOTS - 1 || byName.containsKey(name))) {
             byName.put(name, depot);
         }

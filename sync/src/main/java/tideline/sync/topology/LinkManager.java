@@ -420,7 +420,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     public void onFleetNews(Session from, FleetNews news) {
         fleetTracker()
                 .orElseThrow(() -> new MalformedException("a train takes no reports"))
-                .on(from, news);
+                .on(from, news, around.isListed(from.link().name()));
     }
 
     @Override

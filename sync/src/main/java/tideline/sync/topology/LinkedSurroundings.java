@@ -62,6 +62,10 @@ record LinkedSurroundings(
         return fleetTracker != null && fleetTracker.isRetired(name) && !isLinked(name);
     }
 
+    boolean isListed(String name) {
+        return dialler.peers(fleet::nameAt).anyMatch(name::equals);
+    }
+
     /** Whether this is a depot, and knows of no other. */
     boolean isOnlyDepot(KnownDepots depots) {
         return env.isDepot() && !hasPeers() && !depots.hasFellows();

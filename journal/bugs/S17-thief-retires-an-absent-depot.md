@@ -1,0 +1,33 @@
+# S17. A thief's retirement of an absent depot outlasts its revocation
+
+Status: mended
+
+Scripts: `thief-retires-an-absent-depot`
+
+## How it showed
+
+In an attack on the mends of W4 and W7. A stolen train called itself a depot, and reported that a depot which was only cut off had been retired.
+After the revocation and a restart, the other depot and its train said `current`, and 404 for what the absent one held.
+
+## Cause
+
+Those mends let a retirement decide who is waited for. But a retirement is one line in a report on the fleet, which is saved and passed on with nothing to say who first told of it. A depot also forgot a retired fellow for good.
+
+## Mend
+
+A depot notes which names it was told were retired by each caller that is not among its own `--peer`s (`CallersRetirements`). Once that certificate is revoked, it reports those names as merely gone, which is later news and so counts everywhere.
+A retired fellow is set aside, and no longer forgotten.
+
+A replica that was waiting for particular writes of that depot's, and was let off, does not wait for them again. No fix is possible there while writes are unsigned: the thief could end the same wait by forging those writes.
+
+## Test
+
+Three cases of `ForgedRetirementTest` failed without the mend, and the fourth guards honest retirements. The script passes.
+
+## Attack
+
+None yet.
+
+## Cost
+
+If an honest depot that another does not list as a peer is revoked, what was retired there is listed again, and must be retired again. The file `log/fleet` has a list more at its end, which earlier releases ignore.

@@ -1,0 +1,91 @@
+package tideline.simulator.scripted.state;
+
+import static java.time.Duration.ofSeconds;
+import static tideline.sync.model.ReplicaState.CURRENT;
+import static tideline.sync.model.ReplicaState.OFFLINE;
+
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.simulator.world.Machine;
+
+/** A certificate does not prove a role, so a thief can call as a depot and retire one that is only cut off. */
+class ForgedRetirementTest extends StateScript {
+    @RepeatedTest(SEEDS)
+    void itDoesNotOutlastTheRevocationThoughTheDepotRestartedBetween() {
+        List<Machine> depots = addDepots(2);
+        Machine victim = depots.getLast();
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        Machine thief = retireAsAThief(depots.getFirst(), victim);
+        victim.kill();
+        victim.start();
+
+        fleet.revoke(thief.certificate());
+
+        become(OFFLINE, victim, train);
+        stay(OFFLINE, ofSeconds(30), victim, train);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norAtAHubThatKnowsItsFellowOnlyByItsCalls() {
+        Machine hub = fleet.addDepot("depot-1");
+        Machine spoke = fleet.addDepot("depot-2", "depot-1");
+        Machine thief = retireAsAThief(spoke, hub);
+        hub.kill();
+        hub.start();
+
+        fleet.revoke(thief.certificate());
+
+        become(OFFLINE, hub);
+        stay(OFFLINE, ofSeconds(30), hub);
+        fleet.retire("depot-2", hub);
+        become(CURRENT, hub);
+        stay(CURRENT, ofSeconds(30), hub);
+    }
+
+    @RepeatedTest(SEEDS)
+    void norAtADepotThatOnlyHeardOfItFromAnother() {
+        List<Machine> depots = addDepots(3);
+        Machine thief = retireAsAThief(depots.get(0), depots.get(1));
+        fleet.revoke(thief.certificate());
+        fleet.runFor(ofSeconds(15));
+
+        fleet.scrap(depots.get(1));
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-2", depots.get(2));
+
+        stay(OFFLINE, ofSeconds(30), depots.get(2));
+    }
+
+    /** Revoking a depot is the first step in replacing it. */
+    @RepeatedTest(SEEDS)
+    void whatAListedPeerRetiredStaysRetired() {
+        List<Machine> depots = addDepots(3);
+        fleet.converge();
+        fleet.scrap(depots.get(0));
+        fleet.runFor(ofSeconds(15));
+        fleet.retire("depot-1", depots.get(1));
+        fleet.runFor(ofSeconds(5));
+        fleet.scrap(depots.get(1));
+        fleet.runFor(ofSeconds(15));
+
+        fleet.revoke(depots.get(1).certificate());
+        fleet.retire("depot-2", depots.get(2));
+
+        become(CURRENT, depots.get(2));
+        stay(CURRENT, ofSeconds(30), depots.get(2));
+    }
+
+    private Machine retireAsAThief(Machine absent, Machine victim) {
+        fleet.converge();
+        fleet.runFor(ofSeconds(3));
+        fleet.network().isolate(absent);
+        fleet.runFor(ofSeconds(15));
+        Machine thief = fleet.addDepot("stolen", victim.settings().name());
+        fleet.runFor(ofSeconds(5));
+        fleet.retire(absent.settings().name(), thief);
+        fleet.runFor(ofSeconds(5));
+        fleet.scrap(thief);
+        fleet.runFor(ofSeconds(15));
+        return thief;
+    }
+}
