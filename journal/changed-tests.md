@@ -8,7 +8,6 @@ A verdict rests on reading, unless it says that something was run.
 
 - **Random runs that destroy data may be helped by `accept-loss`, and one reason for it is taken on trust.** Where a replica names the writes that it waits for, the ledger proves that no disk has them. Where all depots are restoring and one only says that damage took writes which nothing names, its word is enough. A depot that said so wrongly would be let off. The help can also come while writes are still running, before promise 4's minute begins, and it restarts the minute for recovery under load. Runs that destroy nothing get no help.
 - **The history check excuses a 503 from a damaged store without knowing which rows are damaged.** It now fails if more than half of 20 or more records are refused. A replica that refused a third of its sound records would pass, and so would one that refused every query.
-- **While the highest stamp is over a minute ahead, the simulator gives a stamp only lower bounds:** the wall clock, and its record's highest. It used to know each stamp exactly. W13's mend needs some of that freedom, but random runs would not notice W13 coming back. Only its own tests and the history check would.
 
 Two more things are no weaker than at 0b2edc2, but are not guarded:
 

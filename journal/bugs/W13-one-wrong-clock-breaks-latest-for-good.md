@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `depots-wrong-clock-spreads-to-its-trains --writes`
+Scripts: `depots-wrong-clock-spreads-to-its-trains`
 
 ## How it showed
 
@@ -15,26 +15,33 @@ As above, from reading the source at 0b2edc2.
 
 ## Mend
 
-While the store's highest stamp is over a minute ahead of the wall clock, a write reads its record and outranks only that (`StampChooser`). Otherwise nothing changes.
-What a `latest` write hides stays in its record for good, so the record is enough. A record that cannot be read gets the highest stamp, as before, so `latest` still saves.
-To a replica whose own clock is slow, every honest stamp seems far ahead, and the first version made its writes lose to older ones. So one that is over 30 s behind its depot, or for a depot behind most of its links, stamps with their time, as far as a stamp that it has been sent bears that out (`FleetTime`).
-A process that has written to 65,536 records that are far ahead goes back to the old rule, since its own wall clock is then probably what is wrong.
+**The stamp stays in its record.** While the store's highest stamp is over a minute ahead, a write reads its record and outranks only that (`StampChooser`). What a `latest` write hides stays in its record for good, so the record is enough.
+A clock must remember the stamps that it gave in such records. After 65,536 of them the writer opens another clock.
 
-**Still open.** If it is a depot that is ahead, and it writes, its trains follow it for as long as it stays wrong, and every record that they write meanwhile is spoilt for good.
-The check of histories met it too, as older readings that beat newer ones. It came back with `FleetTime`, which was kept because without it a slow train does worse than at 0b2edc2, and with it no case is known to.
-A train cannot tell that from a slow clock of its own. Letting the trains outvote the depot was turned down, since trains that all woke in 1970 would then take a right depot with them.
-The history check found a second way: a `latest` write to a record that cannot be read gets the highest stamp, and so beat a delete that was made 15 s later.
+**That record is not spoilt for good either.** Counting on from such a stamp lets the replica that wrote most win. So a write puts its own time into the low bits of a span just above the stamp (`Stamps.nextAfterFarAhead`),
+and all who have seen it are ranked by time again. The first such step may be of hours, so it takes a stamp that is over a day ahead, and a clock that another has agreed with since the process started.
+
+**A record that cannot be read gets 503,** while some stamp is far ahead. It used to get the highest stamp, and so beat later writes. A stamp from the wall clock would silently lose if that record is one of those ahead, and only the record can say.
+
+**Whose clock is wrong is put to a vote.** To a slow replica every honest stamp seems far ahead, so it must go by others' time, and trains used to follow any depot. Now a depot takes the largest group of clocks that agree,
+and tells its trains (`FleetTime`, [the protocol](../../docs/protocol.md#heartbeats-and-the-state)). Clocks from before 2025 have no vote, so trains that all woke in 1970 take nobody with them. A replica whose time falls opens another clock, and so leaves its high stamps behind.
+
+**What is left cannot be mended.** Take a depot and one train, both started afresh, whose clocks differ by an hour. If the train is slow it must follow, or it loses to older readings. If the depot is ahead it must not.
+Every clock reading, message and file is the same in the two cases, but for a shift of true time that neither can see, so any rule is wrong in one. A jump of the wall clock decides nothing, since a clock that is put right jumps too. Nor does the time of the last save.
+The same holds if most clocks are wrong alike. The rule chosen bounds the harm: on one depot's word a train moves by at most a day, so nothing is spoilt for longer, and beyond that only a wrong clock's own writes can lose.
+A write that was made before its writer had seen a stamp from far ahead also loses to it, as it must if stamps are to rank writes the same everywhere.
 
 ## Test
 
-`WrongWallClockTest.oneWriteFromYearsAhead…` fails at 0b2edc2, and the simulator now checks that every write outranks its record. `one-wrong-clock-breaks-latest-for-good` passes in both modes.
+`WrongWallClockTest` has a case for each rule but the 503, which is in `StoreFaultTest`, and the new clock after 65,536 records, in `LiveValueCacheTest`. `StampAudit` knows every stamp exactly, in all simulated runs.
+@SEEN@
 
 ## Attack
 
-Random writes of every kind, with one clock ten years ahead, ended the same on this build, 0b2edc2 and 0.1.0, by delta and by snapshot. The first mend made a train whose clock is two minutes slow lose to an older reading, and the second let a depot that is ahead spoil its trains' stamps without writing; both were mended and rechecked. Still open: once such a depot has made one write, its trains follow it, and every record that they write to meanwhile is spoilt for good.
+Of the first mends: random writes of every kind, with one clock ten years ahead, ended the same on this build, 0b2edc2 and 0.1.0, by delta and by snapshot. One mend made a slow train lose to an older reading, and the next let a depot that is ahead spoil its trains' stamps. The vote answers both.
 
 ## Cost
 
-Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and every `keep` write reads it twice. That was not measured.
-A write no longer outranks far-ahead writes to *other* records. A replica whose wall clock is far behind, and that has not linked since it started, stamps with its own time.
-
+Until the wall clock has caught up with such a stamp, every `latest` write reads its record, and gets 503 if that is damaged. Every `keep` write reads it twice. That was not measured.
+A write no longer outranks far-ahead writes to *other* records. A replica whose wall clock is far behind, and that has not linked since it started, stamps with its own time. So does one that is over a day slow, if no two clocks at its depot agree, or that depot runs an earlier release.
+Protocol 5 has `FleetClock`, which is sent only while clocks differ. Trains of 85565ec still follow their depot.

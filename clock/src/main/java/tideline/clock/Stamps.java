@@ -19,11 +19,36 @@ public final class Stamps {
 
     private static final long LAST = Long.MAX_VALUE - 1;
 
+    /** So many stamps are under 19 hours' worth, and are enough to give one to each millisecond until 2109. */
+    private static final long SPAN = 1L << 42;
+
+    private static final long DAY_MILLIS = 86_400_000;
+
+    /** A minute's worth of stamps. */
+    private static final long SMALL_STEP = 60_000L << COUNTER_BITS;
+
     private Stamps() {}
 
     /** The stamp for a new write, which outranks {@code highestSeen} whatever the wall clock says. */
     public static long next(long highestSeen, long wallMillis) {
         return Math.max(plus(highestSeen, 1), Math.clamp(wallMillis, 0, LAST_WALL_MILLIS) << COUNTER_BITS);
+    }
+
+    /**
+     * The stamp for a write that must outrank one from far ahead. If each just counted on from it, the replica that wrote
+     * most would win, until the wall clocks got there. So the time goes into the low bits of a span just above it, where
+     * all who have seen that stamp, or one made from it, are ranked by time again.
+     */
+    public static long nextAfterFarAhead(long ahead, WallTime now) {
+        if (isReserved(plus(ahead, 2 * SPAN))) {
+            return plus(ahead, 1);
+        }
+        long timed = ahead - ahead % SPAN + Math.clamp(now.millis(), 0, SPAN - 1);
+        // Within a day, this clock is only a little behind the one that used the span last.
+        timed += timed + DAY_MILLIS < ahead ? SPAN : 0;
+        // If it is this clock that is wrong, a step of hours would put an honest record ahead.
+        boolean isSafe = timed - ahead < SMALL_STEP || (now.isWitnessed() && millis(ahead) - DAY_MILLIS > now.millis());
+        return Math.max(ahead + 1, isSafe ? timed : 0);
     }
 
     /** Always legal, so that no stamp can make a later write fail. */

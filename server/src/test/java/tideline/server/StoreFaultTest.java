@@ -21,6 +21,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.disk.FileTrees;
+import tideline.clock.Clock;
+import tideline.clock.Stamps;
+import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
 import tideline.server.offline.UnplacedWrites;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -231,5 +239,29 @@ class StoreFaultTest {
 
     private Path file(String name) {
         return dir.resolve("train").resolve(name);
+    }
+
+    /** A low stamp might lose to what the record holds, and the highest would hide every later write to it. */
+    @Test
+    void whileSomeStampIsFarAheadNoneIsGuessedForARecordThatCannotBeRead() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+        }
+        RecoveryFromDamageTest.spoil(RecoveryFromDamageTest.largestTable(file("store")), 1);
+        try (var train = train(NOBODY)) {
+            String bad = firstUnreadable(train) + "?merge=latest";
+            train.put(bad, "{}").expect(200);
+
+            long ahead = Stamps.next(0, System.currentTimeMillis() + 3_600_000);
+            var write =
+                    new Write(new Tag(7, 1), ahead, Op.PUT, Merge.LATEST, new Key("work", "1"), List.of(), List.of());
+            train.storage().lineage().add(new Clock(7, "wrong", List.of()));
+            train.storage()
+                    .store()
+                    .apply(Blocks.encode(List.of(write), train.storage().lineage()));
+
+            train.put(bad, "{}").expect(503);
+            train.put("/v1/records/work/2?merge=latest", "{}").expect(200);
+        }
     }
 }

@@ -18,6 +18,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -136,12 +137,17 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
+    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         // Here and not in applyLocal, since a write can still be refused before it is logged.
         memtables.flushWhileAbove(2 * budget.backlogBytes());
         try (StoreView view = openView()) {
-            return liveValueCache.prepare(view, choose.apply(view), writer, first, wallMillis);
+            return liveValueCache.prepare(view, choose.apply(view), writer, first, now);
         }
+    }
+
+    @Override
+    public boolean isSpent(long clock) {
+        return liveValueCache.isSpent(clock);
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import tideline.clock.LongTable;
 import tideline.clock.Stamps;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Key;
 
@@ -15,9 +16,6 @@ import tideline.record.Key;
  * So while the store has such a stamp, each record is read, and only writes to the records that have one follow it.
  */
 public final class StampChooser {
-    /** A stamp that is no further ahead than this is put down to ordinary differences between wall clocks. */
-    private static final long MOST_AHEAD_MILLIS = 60_000;
-
     private static final int MOST_REMEMBERED = 1 << 16;
 
     /** The highest that it has given, of those that did not follow a record's stamp from far ahead. */
@@ -31,10 +29,9 @@ public final class StampChooser {
 
     private int remembered;
 
-    /** Whether the records must be read. */
-    public boolean needsRecords(long highestStamp, long wallMillis) {
-        // With that many records ahead, this replica's own wall clock is probably what is wrong.
-        return isFarAhead(highestStamp, wallMillis) && remembered < MOST_REMEMBERED;
+    /** Whether it remembers all that it should, so that the writer had better open another clock. */
+    public boolean isSpent() {
+        return remembered >= MOST_REMEMBERED;
     }
 
     /** @param highestStamp of all the writes that are held */
@@ -48,24 +45,28 @@ public final class StampChooser {
     }
 
     /** @param highestIn the highest stamp of a record as it is held */
-    public long[] outrankingEach(List<Edit> edits, ToLongFunction<Key> highestIn, long wallMillis) {
+    public long[] outrankingEach(List<Edit> edits, ToLongFunction<Key> highestIn, WallTime now) {
         long[] stamps = new long[edits.size()];
         for (int i = 0; i < stamps.length; i++) {
             Key key = edits.get(i).key();
-            long hash = (long) key.collection().hashCode() << Integer.SIZE
-                    ^ key.id().hashCode();
+            long hash = hashOf(key);
             long held = Math.max(highestIn.applyAsLong(key), givenAhead.get(hash));
-            stamps[i] = Stamps.next(Math.max(last, held), wallMillis);
-            if (held > last && isFarAhead(held, wallMillis)) {
+            if (held > last && now.isFarBehind(held)) {
+                stamps[i] = Stamps.nextAfterFarAhead(held, now);
                 remembered += givenAhead.raise(hash, stamps[i]) == 0 ? 1 : 0;
             } else {
+                stamps[i] = Stamps.next(Math.max(last, held), now.millis());
                 last = stamps[i];
             }
         }
         return stamps;
     }
 
-    private static boolean isFarAhead(long stamp, long wallMillis) {
-        return Stamps.millis(stamp) - MOST_AHEAD_MILLIS > wallMillis;
+    /** FNV-1a. Short ids often share a {@code hashCode}, and one would then follow the other's stamp. */
+    private static long hashOf(Key key) {
+        return (key.collection() + "/" + key.id())
+                .chars()
+                .asLongStream()
+                .reduce(0xcbf29ce484222325L, (hash, each) -> (hash ^ each) * 0x100000001b3L);
     }
 }

@@ -94,7 +94,8 @@ final class MessageSpecimens {
             new Message.Fellows(List.of("depot-1", "depot-2")),
             new Message.Awaiting(List.of(new Message.Awaiting.Run("depot-1", 2))),
             new Message.LetOff(new Message.Awaiting.Run("depot-1", 2)),
-            new Message.StoreUnsound());
+            new Message.StoreUnsound(),
+            new Message.FleetClock(1, true));
 
     private MessageSpecimens() {}
 

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tideline.clock.Lineage;
-import tideline.clock.Stamps;
 import tideline.clock.Tag;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
@@ -23,49 +23,35 @@ import tideline.store.memtable.LiveValueCache;
  * have given the same writes. A real store forgets who wrote what at each flush. This one never does, so the cache is
  * trusted as far as it ever can be.
  */
-public final class CheckedWritePreparer {
+final class CheckedWritePreparer {
     /** Small enough to overflow in a run with many keys. */
     private static final int CACHE_BYTES = 20_000;
 
     private final Ledger ledger;
     private final Lineage lineage;
+    private final StampAudit stampAudit;
     private final LiveValueCache liveValueCache;
     private final Map<Long, WriteSet> shownAtStep = new HashMap<>();
 
     CheckedWritePreparer(Ledger ledger, Lineage lineage) {
         this.ledger = ledger;
         this.lineage = lineage;
+        stampAudit = new StampAudit(ledger, false);
         liveValueCache = new LiveValueCache(lineage, CACHE_BYTES);
     }
 
-    List<Write> prepare(StoreContents shown, List<Edit> edits, String writer, Tag first, long wallMillis) {
+    List<Write> prepare(StoreContents shown, List<Edit> edits, String writer, Tag first, WallTime now) {
         Records records = new Records(shown);
         shownAtStep.put(records.step(), shown.writes());
-        List<Write> writes = liveValueCache.prepare(records, edits, writer, first, wallMillis);
+        List<Write> writes = liveValueCache.prepare(records, edits, writer, first, now);
         List<Write> afresh = new WritePreparer(lineage, writer, shown::stateOf)
-                .prepare(edits, first, checkedStamps(writes, shown, wallMillis));
+                .prepare(edits, first, stampAudit.check(writes, shown, now));
         Violation.unless(writes.equals(afresh), "the cache made %s, and the records make %s", writes, afresh);
         return writes;
     }
 
-    /** Fails unless each write outranks all that came before it in its record, and all else unless that is far ahead. */
-    public static long[] checkedStamps(List<Write> writes, StoreContents shown, long wallMillis) {
-        boolean isFarAhead = Stamps.millis(shown.highestStamp()) - wallMillis > 60_000;
-        long wanted = shown.highestStamp();
-        for (Write write : writes) {
-            wanted = Stamps.next(wanted, wallMillis);
-            boolean isRight = isFarAhead ? write.stamp() >= Stamps.next(0, wallMillis) : write.stamp() == wanted;
-            Violation.unless(
-                    isRight, "%s has the wrong stamp, at %d and after %d", write, wallMillis, shown.highestStamp());
-        }
-        Map<Key, Long> highest = new HashMap<>();
-        for (Write write : writes) {
-            long before = highest.computeIfAbsent(
-                    write.key(), key -> shown.stateOf(key).highestStamp());
-            Violation.unless(write.stamp() > before, "%s does not outrank the stamp %d in its record", write, before);
-            highest.put(write.key(), write.stamp());
-        }
-        return writes.stream().mapToLong(Write::stamp).toArray();
+    boolean isSpent(long clock) {
+        return liveValueCache.isSpent(clock);
     }
 
     private final class Records implements LiveValueCache.Records {

@@ -12,6 +12,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
@@ -101,11 +102,16 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
-    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
+    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         flushIfCrowded();
-        List<Write> writes = standings.prepare(shown, choose.apply(shown), writer, first, wallMillis);
+        List<Write> writes = standings.prepare(shown, choose.apply(shown), writer, first, now);
         ledger.propose(writes, writer, shown.writes());
         return writes;
+    }
+
+    @Override
+    public boolean isSpent(long clock) {
+        return standings.isSpent(clock);
     }
 
     @Override

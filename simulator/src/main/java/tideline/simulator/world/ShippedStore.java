@@ -13,6 +13,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
+import tideline.clock.WallTime;
 import tideline.log.Log;
 import tideline.record.Edit;
 import tideline.record.Write;
@@ -26,8 +27,8 @@ import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
-import tideline.simulator.store.CheckedWritePreparer;
 import tideline.simulator.store.OpenHandles;
+import tideline.simulator.store.StampAudit;
 import tideline.simulator.store.VirtualStoreHost;
 import tideline.simulator.store.WatchedInstaller;
 import tideline.simulator.time.VirtualBackground;
@@ -57,6 +58,7 @@ final class ShippedStore implements AuditedStore {
     private final Machine machine;
     private final VirtualLoop loop;
     private final Lineage lineage;
+    private final StampAudit stampAudit;
     private final RandomGenerator random;
     private final VirtualBackground background;
     private final VirtualStoreHost host;
@@ -75,6 +77,7 @@ final class ShippedStore implements AuditedStore {
         this.machine = machine;
         this.loop = loop;
         this.lineage = lineage;
+        this.stampAudit = new StampAudit(fleet.ledger(), true);
         random = new SplittableRandom(fleet.random().nextLong());
         boolean isTrain = machine.settings().role() == Role.TRAIN;
         boolean pilesUpBands = fleet.focus() == StoreRunFocus.PREPARED_SNAPSHOTS;
@@ -170,7 +173,7 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
-    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis) {
+    public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         StoreContents shown = shown();
         List<Edit> edits = new ArrayList<>();
         List<Write> writes = store.prepare(
@@ -180,12 +183,17 @@ final class ShippedStore implements AuditedStore {
                 },
                 writer,
                 first,
-                wallMillis);
+                now);
         List<Write> wanted = new WritePreparer(lineage, writer, shown::stateOf)
-                .prepare(edits, first, CheckedWritePreparer.checkedStamps(writes, shown, wallMillis));
+                .prepare(edits, first, stampAudit.check(writes, shown, now));
         ReadAudit.requireSameEffect(writes, wanted, shown);
         fleet.ledger().propose(writes, writer, shown.writes());
         return writes;
+    }
+
+    @Override
+    public boolean isSpent(long clock) {
+        return store.isSpent(clock);
     }
 
     @Override

@@ -7,6 +7,7 @@ import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -45,12 +46,15 @@ public interface Store extends AutoCloseable {
      *     value that arrived after its precondition was checked.
      * @param first its clock need not be in the lineage yet
      */
-    List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, long wallMillis);
+    List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now);
 
     /** For edits without preconditions. */
     default List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
-        return prepare(_ -> edits, writer, first, wallMillis);
+        return prepare(_ -> edits, writer, first, new WallTime(wallMillis, false));
     }
+
+    /** Whether it takes too much memory to remember the stamps that this clock has given. On the local thread. */
+    boolean isSpent(long clock);
 
     /** Shows prepared writes, now logged, at one instant. On the local thread, before the next {@link #prepare}. */
     void applyLocal(List<Write> writes, List<TickRanges> spans);

@@ -2,7 +2,6 @@ package tideline.store.memtable;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import tideline.base.budget.Thresholds;
 import tideline.base.budget.WeightedCache;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Write;
@@ -27,7 +27,6 @@ import tideline.record.origin.LiveValueIndex;
 import tideline.record.origin.RecordEdits;
 import tideline.record.origin.StampChooser;
 import tideline.record.origin.WritePreparer;
-import tideline.store.api.StoreDamagedException;
 import tideline.store.work.WorkerPool;
 
 /**
@@ -85,7 +84,7 @@ public final class LiveValueCache {
     }
 
     /** As {@code Store#prepare}. */
-    public List<Write> prepare(Records view, List<Edit> edits, String writer, Tag first, long wallMillis) {
+    public List<Write> prepare(Records view, List<Edit> edits, String writer, Tag first, WallTime now) {
         // Otherwise the last writes were never logged, and what is known has taken them in all the same.
         if (!first.equals(next)) {
             known.clear();
@@ -93,7 +92,7 @@ public final class LiveValueCache {
         next = null;
         Map<Key, Known> kept = new ConcurrentHashMap<>();
         List<Write> writes =
-                WritePreparer.prepare(edits, first, stampsFor(view, edits, first.clock(), wallMillis), records -> {
+                WritePreparer.prepare(edits, first, stampsFor(view, edits, first.clock(), now), records -> {
                     Set<Key> recurring = records.stream()
                             .map(RecordEdits::key)
                             .filter(this::recurs)
@@ -120,24 +119,23 @@ public final class LiveValueCache {
         return writes;
     }
 
-    private long[] stampsFor(Records view, List<Edit> edits, long clock, long wallMillis) {
-        stamps = clock == stampedClock ? stamps : new StampChooser();
-        stampedClock = clock;
-        if (!stamps.needsRecords(view.highestStamp(), wallMillis)) {
-            return stamps.outrankingAll(edits.size(), view.highestStamp(), wallMillis);
-        }
-        Map<Key, Long> highest = new ConcurrentHashMap<>();
-        forEach(edits.stream().map(Edit::key).distinct().toList(), key -> highest.put(key, highestStampIn(view, key)));
-        return stamps.outrankingEach(edits, key -> Objects.requireNonNull(highest.get(key)), wallMillis);
+    /** As {@code Store#isSpent}. */
+    public boolean isSpent(long clock) {
+        return clock == stampedClock && stamps.isSpent();
     }
 
-    /** A {@code latest} write needs nothing else of its record, and is saved even if that cannot be read. */
-    private static long highestStampIn(Records view, Key key) {
-        try {
-            return view.find(key).highestStamp();
-        } catch (StoreDamagedException | UncheckedIOException _) {
-            return view.highestStamp();
+    private long[] stampsFor(Records view, List<Edit> edits, long clock, WallTime now) {
+        stamps = clock == stampedClock ? stamps : new StampChooser();
+        stampedClock = clock;
+        if (!now.isFarBehind(view.highestStamp())) {
+            return stamps.outrankingAll(edits.size(), view.highestStamp(), now.millis());
         }
+        // No stamp is right for a record that cannot be read: a low one may be lost, and a high one hides later writes.
+        Map<Key, Long> highest = new ConcurrentHashMap<>();
+        forEach(
+                edits.stream().map(Edit::key).distinct().toList(),
+                key -> highest.put(key, view.find(key).highestStamp()));
+        return stamps.outrankingEach(edits, key -> Objects.requireNonNull(highest.get(key)), now);
     }
 
     /** Many are read on several threads, since each may have to wait for the disk. */

@@ -7,12 +7,14 @@ import static tideline.store.TestReplica.put;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -86,5 +88,18 @@ class LiveValueCacheTest {
         ann.store.prepare(DELETE, ann.name, new Tag(last.clock(), last.tick() + 1), 2);
         ann.write(DELETE, 3);
         assertEquals(List.of(), TestReplica.export(ann.store));
+    }
+
+    /** Going back to the highest stamp instead would carry it into every record that this replica writes. */
+    @Test
+    void aClockIsSpentOnceItHasWrittenToVeryManyRecordsThatAreAhead() {
+        List<Edit> many = IntStream.range(0, 1 << 16)
+                .mapToObj(n -> new Edit(Op.PUT, Merge.LATEST, key("k" + n), List.of(), List.of()))
+                .toList();
+        ann.receive(bob.write(many, 1L << 40), bob.lineage);
+        long clock = ann.write(many, 5).getLast().tag().clock();
+
+        assertTrue(ann.store.isSpent(clock));
+        assertEquals(6, Stamps.millis(ann.write(DELETE, 6).getFirst().stamp()));
     }
 }

@@ -167,7 +167,7 @@ public final class GroupCommitter {
         return new LogWriter.Moment(
                 env.loop().wallMillis(),
                 env.nowMillis(),
-                env.fleetTime().stampMillis(env.counters().highestStampReceived),
+                env.fleetTime().stampTime(env.counters().highestStampReceived),
                 env.host().random().nextLong());
     }
 

@@ -13,8 +13,10 @@ import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -41,7 +43,7 @@ final class LogWriter {
             List<RemoteBatch.Outcome> outcomes) {}
 
     /** What a commit needs of the loop's clocks and chance. */
-    record Moment(long wallMillis, long steadyMillis, long stampMillis, long chance) {
+    record Moment(long wallMillis, long steadyMillis, WallTime stampTime, long chance) {
         /** A reverted machine draws the same numbers again, but not at the same time. */
         long newClock() {
             return chance ^ Long.rotateLeft(wallMillis, Integer.SIZE) ^ steadyMillis;
@@ -71,6 +73,7 @@ final class LogWriter {
 
     private final Queue<UnsentCopies> copying = new ArrayDeque<>();
 
+    private long lastStampMillis;
     private long lastTick;
     private CausalContext logged;
 
@@ -86,13 +89,13 @@ final class LogWriter {
      * @throws RequestFault likewise
      */
     Commit commit(List<List<Edit>> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
-        long wallMillis = now.stampMillis();
         leaveClockIfTimeJumped(now);
+        leaveClockIfStampsMustFall(now);
         var preconditions = new Preconditions(requests);
         FittedWrites fitted;
         List<Block> blocks;
         try {
-            fitted = FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, wallMillis));
+            fitted = FittedWrites.of(requests.isEmpty() ? List.of() : prepare(preconditions, now.stampTime()));
             blocks = new ArrayList<>(Blocks.encode(fitted.writes(), env.lineage()));
         } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
@@ -169,6 +172,15 @@ final class LogWriter {
         wallOffsetMillis = offsetMillis;
     }
 
+    /** A clock's stamps must rise in each record, so only a new one is free of a time that was wrong. */
+    private void leaveClockIfStampsMustFall(Moment now) {
+        boolean hasFallen = now.stampTime().isFarBehind(Stamps.next(0, lastStampMillis));
+        lastStampMillis = now.stampTime().millis();
+        if (lastTick > 0 && (hasFallen || env.store().isSpent(running.id()))) {
+            leaveClock(now);
+        }
+    }
+
     private Commit log(UnsentCopies copies, UnsentCopies.Batch batch, Moment now) {
         if (!batch.writes().isEmpty()) {
             open(copies.clock());
@@ -196,7 +208,7 @@ final class LogWriter {
         }
     }
 
-    private List<Write> prepare(Preconditions preconditions, long wallMillis) {
+    private List<Write> prepare(Preconditions preconditions, WallTime now) {
         long clock = running.id();
         open(clock);
         long loggedTick = logged.tickOf(clock);
@@ -205,7 +217,7 @@ final class LogWriter {
                 "the log has %d writes of this clock's %d, so a tag could name two",
                 loggedTick,
                 lastTick);
-        return env.store().prepare(preconditions::admit, env.name(), new Tag(clock, lastTick + 1), wallMillis);
+        return env.store().prepare(preconditions::admit, env.name(), new Tag(clock, lastTick + 1), now);
     }
 
     /** The blocks without the writes that are logged already. Most are wholly new, and pass through untouched. */

@@ -1,38 +1,135 @@
 package tideline.sync.host;
 
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Stamps;
+import tideline.clock.WallTime;
 
 /**
- * The time that writes are stamped with. That is this replica's wall clock, unless its peers agree that it is far behind.
- * Every honest stamp would then seem to be from far ahead, and its writes would lose to older ones. On the loop.
+ * The time that writes are stamped with. That is this replica's wall clock, unless it is shown to be far behind. Every
+ * honest stamp would then seem to be from far ahead, and its writes would lose to older ones.
+ *
+ * <p>Two clocks that differ cannot tell which is wrong. But a depot hears many, and wrong ones seldom agree. So it goes by
+ * the largest group that do, and tells its trains. Nobody is ever set back: a clock that is ahead then spoils only what
+ * it writes itself, where a wrong vote would spoil everybody's writes. On the loop.
  */
 public final class FleetTime {
-    /** Within this, following the highest stamp makes up for a slow clock. */
-    private static final long LEAST_LAG_MILLIS = 30_000;
+    /** Clocks within this agree, since following the highest stamp makes up for the slower one. */
+    private static final long AGREE_WITHIN_MILLIS = 30_000;
+
+    /** A depot's word alone moves a train by no more, so that any harm is over by the next day. */
+    private static final long MOST_ON_ONE_WORD_MILLIS = 86_400_000;
+
+    /** 2025 began. This program needs a Java that is younger, so a clock that says less has lost its battery. */
+    private static final long EARLIEST_MILLIS = 1_735_689_600_000L;
+
+    /** A train's clock still counts while it is in a tunnel. */
+    private static final long VOTE_LASTS_MILLIS = 3_600_000;
+
+    private static final int MOST_VOTES = 10_000;
+
+    /**
+     * A wall time, less the steady clock here, so that it stays true if this wall clock is put right.
+     *
+     * @param isAgreed whether several clocks say so, and more than say anything else
+     * @param wasAhead of this wall clock. One that agreed with it must not undo its being put right in a tunnel.
+     */
+    private record Reading(long offsetMillis, boolean isAgreed, boolean wasAhead) {}
+
+    private record Vote(long offsetMillis, long heardMillis) {}
 
     private final Loop loop;
+    private final Map<String, Vote> votes = new HashMap<>();
 
-    /** The peers' wall time less the steady clock, so that it stays true if this wall clock is put right. */
-    private @Nullable Long offsetMillis;
+    /** Null if nothing speaks for any clock but this one. The last stands while there is no link. */
+    private @Nullable Reading reading;
 
     public FleetTime(Loop loop) {
         this.loop = loop;
     }
 
-    /** @param leadsMillis how far each wall clock that has a say is ahead of this one. With none, the last word stands. */
-    public void review(List<Long> leadsMillis) {
-        if (!leadsMillis.isEmpty()) {
-            long median = leadsMillis.stream().sorted().toList().get((leadsMillis.size() - 1) / 2);
-            offsetMillis = median < LEAST_LAG_MILLIS ? null : loop.wallMillis() + median - loop.nowMillis();
+    /** On a depot, with the wall time in a peer's heartbeat. */
+    public void noteVote(String peer, long wallMillis) {
+        if (wallMillis < EARLIEST_MILLIS) {
+            votes.remove(peer);
+        } else if (votes.size() < MOST_VOTES || votes.containsKey(peer)) {
+            votes.put(peer, new Vote(offsetOf(wallMillis), loop.nowMillis()));
         }
     }
 
-    /** @param highestStamp of the writes that have come. It is the peers that may be wrong, so their word alone moves nothing. */
-    public long stampMillis(long highestStamp) {
-        return offsetMillis == null
-                ? loop.wallMillis()
-                : Math.max(loop.wallMillis(), Math.min(loop.nowMillis() + offsetMillis, Stamps.millis(highestStamp)));
+    /** On a depot, now and then. */
+    public void countVotes() {
+        votes.values().removeIf(vote -> loop.nowMillis() - vote.heardMillis() > VOTE_LASTS_MILLIS);
+        LongStream own = isOwnClockPossible() ? LongStream.of(offsetOf(loop.wallMillis())) : LongStream.empty();
+        reading = largestGroupOf(LongStream.concat(own, votes.values().stream().mapToLong(Vote::offsetMillis))
+                .sorted()
+                .toArray());
+    }
+
+    /** On a train, with the time that its depot goes by. */
+    public void noteDepotsWord(long wallMillis, boolean isAgreed) {
+        Reading word = readingOf(offsetOf(wallMillis), isAgreed);
+        boolean isBelieved = isAgreed || !isOwnClockPossible() || leadOf(word) <= MOST_ON_ONE_WORD_MILLIS;
+        reading = isBelieved ? word : null;
+    }
+
+    /** What a depot has to tell a train whose clock is so far ahead of its own, beyond what a heartbeat says. Null if nothing. */
+    public @Nullable WallTime wordFor(long skewMillis) {
+        return reading != null
+                        && (Math.abs(leadOf(reading)) >= AGREE_WITHIN_MILLIS || skewMillis <= -AGREE_WITHIN_MILLIS)
+                ? new WallTime(loop.nowMillis() + reading.offsetMillis(), reading.isAgreed())
+                : null;
+    }
+
+    /** @param highestStamp of the writes that have come. The peers may all be wrong, so their word alone moves nothing. */
+    public WallTime stampTime(long highestStamp) {
+        if (reading == null || !reading.wasAhead() || leadOf(reading) < AGREE_WITHIN_MILLIS) {
+            return new WallTime(loop.wallMillis(), reading != null && Math.abs(leadOf(reading)) < AGREE_WITHIN_MILLIS);
+        }
+        long fleetMillis = loop.nowMillis() + reading.offsetMillis();
+        long millis = Math.max(loop.wallMillis(), Math.min(fleetMillis, Stamps.millis(highestStamp)));
+        return new WallTime(millis, reading.isAgreed() && millis == fleetMillis);
+    }
+
+    /** With no one largest group, only a depot whose own clock is impossible takes another's, and then the earliest. */
+    private @Nullable Reading largestGroupOf(long[] sorted) {
+        int first = 0;
+        int size = 0;
+        boolean isTied = false;
+        for (int from = 0, until = 0; from < sorted.length; from++) {
+            while (until < sorted.length && sorted[until] - sorted[from] < AGREE_WITHIN_MILLIS) {
+                until++;
+            }
+            if (until - from > size) {
+                first = from;
+                size = until - from;
+                isTied = false;
+            } else if (until - from == size && from >= first + size) {
+                isTied = true;
+            }
+        }
+        boolean isAgreed = size > 1 && !isTied;
+        return isAgreed || (size > 0 && !isOwnClockPossible())
+                ? readingOf(sorted[first + (size - 1) / 2], isAgreed)
+                : null;
+    }
+
+    private Reading readingOf(long offsetMillis, boolean isAgreed) {
+        return new Reading(offsetMillis, isAgreed, offsetMillis - offsetOf(loop.wallMillis()) >= AGREE_WITHIN_MILLIS);
+    }
+
+    private boolean isOwnClockPossible() {
+        return loop.wallMillis() >= EARLIEST_MILLIS;
+    }
+
+    /** A peer may say any number. */
+    private long offsetOf(long wallMillis) {
+        return Math.clamp(wallMillis, 0, Stamps.millis(Long.MAX_VALUE)) - loop.nowMillis();
+    }
+
+    private long leadOf(Reading other) {
+        return loop.nowMillis() + other.offsetMillis() - loop.wallMillis();
     }
 }

@@ -27,6 +27,7 @@ import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Fellows;
+import tideline.sync.wire.Message.FleetClock;
 import tideline.sync.wire.Message.FleetNews;
 import tideline.sync.wire.Message.GapNews;
 import tideline.sync.wire.Message.Heartbeat;
@@ -99,6 +100,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final ReclaimExchange reclaiming;
     private final NeighbourExchange neighbouring;
     private final GapExchange gaps;
+    private final TimeExchange time;
     private final WriteTally tally = new WriteTally();
     private final @Nullable OutdatedPeer outdatedPeer;
 
@@ -131,6 +133,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         this.outbound = outbound;
         this.confirmations = confirmations;
         this.applier = applier;
+        time = new TimeExchange(env, link);
         inbound = inboundFor.apply(this);
         revocations = new RevocationExchange(env, link);
         reclaiming = new ReclaimExchange(env, reclaimer, link);
@@ -269,7 +272,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 notePeerHolds(announcement);
                 owner.reconsider();
             }
+            case FleetClock clock -> time.on(clock);
             case Heartbeat heartbeat -> {
+                time.on(heartbeat);
                 boolean streams = wanted || heartbeat.status().wantsStream();
                 boolean isFirst = heard.heartbeat() == null;
                 long dueMillis = dueMillis();
@@ -356,6 +361,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         if (gaps.tellAbsent(lags.absentDepots()) || told.isHeartbeatDue(status)) {
             if (env.isDepot() && !isDepot() && isStreaming()) {
                 told.nameLatePosition();
+            }
+            if (env.isDepot() && !isDepot()) {
+                time.tellTrain();
             }
             told.sendHeartbeat(status, confirmations.unsentWrites());
         }

@@ -1,8 +1,6 @@
 package tideline.sync.topology;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -159,7 +157,9 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         table.sessions().forEach(Session::tickReclaiming);
         depotSwitch.tick();
         env.mapGrowth().review(env.newest());
-        env.fleetTime().review(wallClockLeads());
+        if (env.isDepot()) {
+            env.fleetTime().countVotes();
+        }
         stuck.tick(table.sessions(), local.isDiskFull(), local.isInstalling());
         prefixes.trim(env.nowMillis());
         if (fleetTracker != null) {
@@ -473,16 +473,6 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
 
     private Dialler diallerOf(Link link) {
         return link.isNeighbour() ? neighbourDialler : dialler;
-    }
-
-    /** A train goes by its depot. A depot goes by most of the names that it is linked to, and its own. */
-    private List<Long> wallClockLeads() {
-        Map<String, Long> leads = new HashMap<>(env.isDepot() ? Map.of(env.name(), 0L) : Map.of());
-        table.withoutNeighbours().stream()
-                .filter(session -> session.heard().heartbeat() != null)
-                .forEach(session ->
-                        leads.put(session.link().name(), session.heard().skewMillis()));
-        return List.copyOf(leads.values());
     }
 
     private void dropSilent() {

@@ -31,6 +31,7 @@ import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.End;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
+import tideline.sync.wire.Message.FleetClock;
 import tideline.sync.wire.Message.GapNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
@@ -135,6 +136,7 @@ public final class Codec {
                         .signedLong(m.wallMillis());
                 writeStatus(m.status(), out.varLong(m.logEnd()).varLong(bearable(m.unsentWrites())));
             }
+            case FleetClock m -> out.oneByte('T').signedLong(m.wallMillis()).bool(m.isAgreed());
             case Request m -> {
                 writeNewest(m.newest(), out.oneByte('R').varLong(m.stream()));
                 m.yours().writeTo(out);
@@ -231,6 +233,7 @@ public final class Codec {
             case 'C' -> new CommonHeads(readMap(sent.first(), in), bounded(ClockMap.readFrom(in)));
             case 'B' ->
                 new Heartbeat(in.signedLong(), in.signedLong(), in.signedLong(), count(in), count(in), readStatus(in));
+            case 'T' -> new FleetClock(in.signedLong(), in.bool());
             case 'R' ->
                 new Request(count(in), readNewest(in), bounded(ClockMap.readFrom(in)), in.fixedLong(), count(in));
             case 'L' -> new Ancestry(count(in), in.list(Clock::readFrom), in.bool());

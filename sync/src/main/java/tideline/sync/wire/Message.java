@@ -80,6 +80,14 @@ public sealed interface Message {
     }
 
     /**
+     * From a depot to a train: the time that stamps should go by, in place of the next heartbeat's.
+     *
+     * @param isAgreed whether several clocks say so, and more than say anything else
+     */
+    @Since(5)
+    record FleetClock(long wallMillis, boolean isAgreed) implements Message {}
+
+    /**
      * The part of a heartbeat that is sent at once when it changes.
      *
      * @param cutOff whether the sender has peers or fellows, and no link to a depot

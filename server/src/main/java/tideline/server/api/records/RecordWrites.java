@@ -135,9 +135,9 @@ public final class RecordWrites {
                         "Nothing was saved, because this replaces millions of other writers' values, and must list"
                                 + " them. Send fewer records or fields at a time, or use merge=latest.");
             case WriteOutcome.Failed(StoreDamagedException _) ->
-                throw Problem.unavailable(
-                        "Nothing was saved, because this needs a part of the store that is damaged."
-                                + " Try again, or try another replica. A write with merge=latest and no condition reads nothing.");
+                throw Problem.unavailable("Nothing was saved, because this needs a part of the store that is damaged."
+                        + " Try again, or try another replica. A write with merge=latest and no condition reads nothing,"
+                        + " unless some wall clock has been far ahead.");
             case WriteOutcome.Failed(var cause) -> throw new IllegalStateException("nothing was saved", cause);
         };
     }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.Stamps;
@@ -105,5 +106,79 @@ class WrongWallClockTest extends Script {
         save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
 
         assertTrue(Stamps.millis(read(train, "wear").stamp()) <= train.wallMillis());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatIsYearsAheadAndWritesMovesNoStampOfItsOnlyTrain() {
+        letDepotWriteFromAhead(TEN_YEARS_MILLIS);
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        assertTrue(Stamps.millis(read(train, "wear").stamp()) <= train.wallMillis());
+    }
+
+    @RepeatedTest(SEEDS)
+    void twoTrainsOutvoteADepotThatIsAnHourAhead() {
+        fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        letDepotWriteFromAhead(3_600_000);
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        assertTrue(Stamps.millis(read(train, "wear").stamp()) <= train.wallMillis());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatFollowedItsDepotComesBackOnceAnotherOutvotesIt() {
+        letDepotWriteFromAhead(3_600_000);
+        save(train, Op.PUT, Merge.LATEST, "misled", Field.of("um", "1"));
+        fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(3));
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        assertTrue(Stamps.millis(read(train, "wear").stamp()) <= train.wallMillis());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainThatIsAYearSlowGoesByTheClocksThatAgree() {
+        requireSlowTrainsToOutrankAnOlderReading(1, TEN_YEARS_MILLIS / 10);
+    }
+
+    @RepeatedTest(SEEDS)
+    void trainsThatAllWokeLongAgoDoNotOutvoteTheirDepot() {
+        requireSlowTrainsToOutrankAnOlderReading(3, 5 * TEN_YEARS_MILLIS);
+    }
+
+    @RepeatedTest(SEEDS)
+    void theNewestWinsAgainInTheVeryRecordThatWasWrittenFromYearsAhead() {
+        writeFromYearsAhead("spoilt");
+        fleet.runFor(ofSeconds(3));
+        fleet.network().isolate(train);
+        for (int n = 0; n < 5; n++) {
+            save(train, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "100"));
+        }
+        fleet.runFor(ofSeconds(5));
+        save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "900"));
+        finish();
+        assertEquals(List.of(Field.of("um", "900")), read(train, "spoilt").body());
+    }
+
+    private void letDepotWriteFromAhead(long millis) {
+        depot.jumpWallClock(millis);
+        save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
+        finish();
+        fleet.runFor(ofSeconds(3));
+    }
+
+    private void requireSlowTrainsToOutrankAnOlderReading(int count, long slowMillis) {
+        List<Machine> slow = IntStream.range(0, count)
+                .mapToObj(n -> fleet.addTrain("slow-" + n, "depot-1"))
+                .toList();
+        slow.forEach(each -> each.jumpWallClock(-slowMillis));
+        finish();
+        fleet.network().isolate(train);
+        save(train, Op.PUT, Merge.LATEST, "wear", Field.of("um", "100"));
+        fleet.runFor(ofSeconds(15));
+        save(depot, 1);
+        fleet.runFor(ofSeconds(1));
+        save(slow.getFirst(), Op.PUT, Merge.LATEST, "wear", Field.of("um", "900"));
+        finish();
+        assertEquals(List.of(Field.of("um", "900")), read(depot, "wear").body());
     }
 }
