@@ -137,8 +137,8 @@ export class Collection<T extends object = Body> {
   }
 
   /**
-   * Settles a field's conflicts, as they were when `record` was read. A value that has arrived since stays. If the choice
-   * would replace it, nothing is saved, and this throws a `Refused` with status 412: read the record, and ask again.
+   * Settles a field's conflicts, as they were when `record` was read. If a value has arrived since, the choice could
+   * replace it unseen. So nothing is saved, and this throws a `Refused` with status 412: read the record, and ask again.
    */
   async resolve<Field extends keyof T>(
     record: Stored<T>,
@@ -147,11 +147,11 @@ export class Collection<T extends object = Body> {
     options: BatchOptions = {},
   ): Promise<Saved> {
     requireKnown(options, BATCH_OPTIONS);
-    const { signal, allowPartial, merge } = options;
+    const { signal, allowPartial } = options;
     const resolves = conflictTags(record, field);
     for (;;) {
       const now = await this.get(record.id, { signal, allowPartial });
-      if (!now || wouldReplaceUnseen(record, now, field, merge)) {
+      if (!now || wouldReplaceUnseen(record, now, field)) {
         const what = `'${String(field)}' of ${this.name}/${record.id}`;
         throw new Refused(412, `Nothing was saved, because ${what} has changed. Read it, and decide again.`);
       }

@@ -1,4 +1,4 @@
-import type { Merge, Stored, Tag } from "./types.js";
+import type { Stored, Tag } from "./types.js";
 
 /**
  * The different values that a person could choose between, by field, with the one in the body first. Two writers who
@@ -17,10 +17,10 @@ export function choices<T>(record: Stored<T>): Map<keyof T, T[keyof T][]> {
 export const conflictTags = <T>(record: Stored<T>, field: keyof T): Tag[] =>
   (own(record.conflicts, field) ?? []).map(({ tag }) => tag);
 
-/** A write replaces the value that its field shows when it is saved. With `latest` it hides the conflicting ones too. */
-export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: keyof T, merge?: Merge): boolean {
+/** A write replaces the value that its field shows when it is saved. A removal, or `latest`, takes the conflicting ones too, and any write takes its own replica's. */
+export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: keyof T): boolean {
   const known = conflictTags(seen, field);
-  if (merge === "latest" && conflictTags(now, field).some((tag) => !known.includes(tag))) return true;
+  if (conflictTags(now, field).some((tag) => !known.includes(tag))) return true;
   // Only a field with conflicts says which write it shows.
   const winner = own(seen.winners, field);
   if (winner) return winner.tag !== own(now.winners, field)?.tag;

@@ -100,6 +100,9 @@ test("edits made in a tunnel give a choice where they differ, and it is resolved
   assert.deepEqual([shown.tag, lost.tag], [record.tag, tag]);
   assert.ok(0 < lost.written_at_millis && lost.written_at_millis <= shown.written_at_millis);
 
+  const beforeTheLoserCame = { ...record, conflicts: {}, winners: {} };
+  await assert.rejects(defects.resolve(beforeTheLoserCame, "severity", 3), { name: "Refused", status: 412 });
+
   await defects.patch("D1", { severity: 4 });
   await assert.rejects(defects.resolve(record, "severity", 5), { name: "Refused", status: 412 });
   const [again] = (await defects.query({ selector: { _id: "D1" } })).records;

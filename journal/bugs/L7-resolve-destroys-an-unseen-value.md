@@ -17,7 +17,7 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 Both clients' `resolve` and the status page read the record again, and compare the write that the field shows with the one that the person was shown. If it is the same, they write with the fresh ETag as the condition, and go round again on 412.
-Otherwise they refuse with 412. So it works for a record from a list, and a value that has arrived and lost stays a conflict. The command line's help and docs/api.md now give `--if-match`.
+Otherwise they refuse with 412. So it works for a record from a list. They also refuse if a value has arrived and lost, since a removal takes every value, and any write takes its own replica's. The command line's help and docs/api.md now give `--if-match`.
 
 ## Test
 
@@ -26,8 +26,8 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-Only read. No way was found for either client's `resolve` or the status page to replace a value that was not shown. A bare `patch --resolves` without `--if-match` still can, as the help says.
+The first mend compared only the winner, and a choice of `null`, or a loser from the same replica, still destroyed an unseen value in both clients. `TidelineTest.resolvingReplacesNoValueThatArrivedSinceAndLost` holds that now. A bare `patch --resolves` without `--if-match` still can, as the help says.
 
 ## Cost
 
-One more read for each `resolve`. In JavaScript the ids `.` and `..` cannot be read alone, so they cannot be resolved there, and get a clear error.
+One more read for each `resolve`, and a person must choose again when a new value has lost. In JavaScript the ids `.` and `..` cannot be read alone, so they cannot be resolved there, and get a clear error.

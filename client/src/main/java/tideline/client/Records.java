@@ -100,10 +100,10 @@ public final class Records<T> {
     }
 
     /**
-     * Sets a field and settles the conflicts that {@code seen} shows on it. Another replica's value that has arrived
-     * since, and lost, stays a conflict. One that has won would be replaced unseen, so then nothing is saved.
+     * Sets a field and settles the conflicts that {@code seen} shows on it. If another value has arrived since, whether
+     * it won or lost, the choice could replace it unseen, so then nothing is saved.
      *
-     * @throws Refused as a {@linkplain Refused#isPreconditionFailure failed precondition}, if the field shows another
+     * @throws Refused as a {@linkplain Refused#isPreconditionFailure failed precondition}, if the field has another
      *     value by now, or the record is gone
      */
     public Tag resolve(Stored<T> seen, String field, @Nullable Object value) {
@@ -123,6 +123,9 @@ public final class Records<T> {
 
     /** Only a field with conflicts says which write it shows. */
     private static boolean showsTheSame(Stored<?> seen, Stored<?> now, String field) {
+        if (!seen.conflictTags(field).containsAll(now.conflictTags(field))) {
+            return false;
+        }
         if (seen.winners().get(field) instanceof Stored.Winner winner) {
             return winner.equals(now.winners().get(field));
         }

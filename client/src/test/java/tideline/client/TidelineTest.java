@@ -95,6 +95,19 @@ class TidelineTest {
         assertTrue(replica.requests.get(2).body().contains("\"if_match\":\"e2\""));
     }
 
+    /** A removal takes every value, and any write takes those of its own replica. */
+    @Test
+    void resolvingReplacesNoValueThatArrivedSinceAndLost() {
+        replica.answers(200, disputed(2, "a:1:2"));
+        replica.answers(200, disputed(2, "a:1:2").replace("[{", "[{\"value\":5,\"tag\":\"c:3:1\"},{"));
+        replica.answers(200, "{\"tags\":[\"a:1:3\"]}");
+        Stored<Defect> seen = defects.get("D1").orElseThrow();
+
+        assertTrue(assertThrows(Refused.class, () -> defects.resolve(seen, "severity", null))
+                .isPreconditionFailure());
+        assertEquals(2, replica.requests.size());
+    }
+
     @Test
     void noConditionIsDropped() {
         Edit edit = Edit.delete("defects", "D1");

@@ -44,12 +44,13 @@ export function showRecord(record, afterResolving) {
   );
 }
 
-/** A write replaces the value that its field shows by then, so that must still be the one that the person was shown. */
+/** A write replaces the value that its field shows by then, and may replace conflicting ones, so the person must have been shown them all. */
 async function settle(seen, name, value) {
   const { collection, id } = seen;
   const now = await getRecord(collection, id);
   if (new Map(Object.entries(now.winners ?? {})).get(name)?.tag !== seen.winners[name].tag) throw new Refusal("", 412);
   const resolves = seen.conflicts[name].map((conflict) => conflict.tag);
+  if (now.conflicts[name].some((conflict) => !resolves.includes(conflict.tag))) throw new Refusal("", 412);
   await write({ op: "patch", collection, id, body: { [name]: value }, resolves, if_match: now.etag });
 }
 
