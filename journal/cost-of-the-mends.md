@@ -30,6 +30,8 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | Names that were retired at a depot which is later revoked must be retired again, unless its fellows list it as a peer. | S17 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. | L12 |
+| While some stamp is far ahead, a `latest` write to a damaged record gets 503. | W13 |
+| A commit with an `Idempotency-Key` takes a second fsync. | W11 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
 | A long queue at a full link moves towards equal shares. | C3, C35 |
 | A replica that gives up a damaged store while one of two depots is down gives 503 until that depot is back. | W2 |
@@ -42,5 +44,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | Links have a version 4, which adds messages about backlogs, fellows and damaged stores. Versions 2 and 3 still link, but keep the bugs that those messages mend. | W2 to W10 |
 | `log/memo` has more fields at its end, which earlier releases ignore and drop. | W3 to W10, L13 |
 | New files, which earlier releases ignore: `log/open-spans`, `log/place`, `store/lineage`, `replica.copy`, `own-puts`, and `printed` in a set-aside log. | L2, L4 to L6, W16, C2 |
+| `log/receipts` and `log/receipts-older` are new, and earlier releases ignore them. | W11 |
+| Version 5 of the links has `FleetClock`, sent only while wall clocks differ. | W13 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

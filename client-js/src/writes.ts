@@ -36,9 +36,9 @@ export async function save(
   return { tags: data.tags, onPeer: waitFor === "peer" && response.status === 200 };
 }
 
-/** Whether the replica has started again, or dropped keys, since the request was first sent. */
+/** Whether the replica has started again, or dropped keys, since the request was first sent, or has seen its key before. */
 function mayHaveForgotten({ headers }: Response, sentMillis: number): boolean {
-  return Number(headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) < Date.now() - sentMillis;
+  return Number(headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) <= Date.now() - sentMillis;
 }
 
 /** Refuses what JSON would change in silence. It leaves out `undefined`, and turns `NaN` into a `null` that removes a field. */

@@ -40,10 +40,10 @@ test(
   async (t) => {
     const depot = await new Replica("depot-1").start();
     t.after(() => depot.remove());
-    let meanwhile = async () => {};
+    let meanwhile = async (_copy: Request) => {};
     const twice = async (request: Request) => {
       await (await fetch(request.clone())).text();
-      if (request.method === "POST") await meanwhile();
+      if (request.method === "POST") await meanwhile(request);
       return fetch(request);
     };
     const url = `http://${depot.http}`;
@@ -52,7 +52,11 @@ test(
 
     await take();
     meanwhile = async () => void (await depot.kill(), await depot.start());
-    await assert.rejects(take(), { name: "NoAnswer", message: /cannot tell/ });
+    await take();
     assert.equal((await stock.get("rails"))?.body.taken, 8);
+
+    meanwhile = async (copy) => copy.headers.set("Authorization", "Bearer withdrawn");
+    await assert.rejects(take(), { name: "NoAnswer", message: /cannot tell/ });
+    assert.equal((await stock.get("rails"))?.body.taken, 12);
   },
 );

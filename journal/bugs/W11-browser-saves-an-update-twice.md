@@ -1,8 +1,8 @@
 # W11. In a browser, `update()` is applied twice
 
-Status: partly mended
+Status: mended
 
-Scripts: `write-resent-across-a-restart-is-saved-twice`
+Scripts: `browser-saves-an-update-twice`
 
 ## How it showed
 
@@ -16,21 +16,21 @@ As above, from reading the source at 0b2edc2.
 ## Mend
 
 `client-js` sends an `Idempotency-Key`. `RepeatedWrites` gives a request with the same key and the same edits the first one's tags, and makes it wait if the first is still under way.
-Keys are in memory, so a refusal says how far back they reach. If the client first sent its request before then, it throws `NoAnswer` in place of `Refused`, and `update` stops.
+Each key's tags are synced to a `ReceiptFile` just before its writes are logged, and count if the replica holds them. A crash ends the clock, and a commit that finds the disk full has its receipts cut off before its ticks are used again, so that test is exact.
+Only the last 10,000 keys or so are kept, so every refusal of a request with a key says how far back they surely reach, or 0 if that key has been seen. That includes a 401, 403 or 408, which come before the edits are known.
+If the client first sent its request before then, it throws `NoAnswer` in place of `Refused`, and `update` stops.
 The two pages use no key: their writes are conditional, and they no longer say "not saved" of a 412.
-
-**Still open.** A write without a condition that is resent across a restart is saved twice. Keeping the keys on disk, in the commit that saves the write, has not been tried.
 
 ## Test
 
 `ConditionalWritesTest.aRequestThatComesAgainWithItsKey…`, and "a request that is resent unseen" in `client-js`, which also restarts the replica between the two copies. `browser-saves-an-update-twice` passes.
-The tests of the first mend were run on the code from before it, and failed.
+`ConditionalWritesTest.aKeyOutlivesARestart` and `aCopyThatIsRefused…` fail at 85565ec. `ReceiptsTest` cuts the power at every disk operation of such a write, and fills the disk between the receipt and the log.
 
 ## Attack
 
-Sixteen copies at once of one conditional write got one tag, the same key with other edits made a new write, and after keys had given way the refusal said so. No browser was used. By reading, a resent copy that is refused before its key is looked up (401, 403 or 408) is still reported as refused, though the first was saved. That is rare, and still open.
+Sixteen copies at once of one conditional write got one tag, the same key with other edits made a new write, and after keys had given way the refusal said so. No browser was used. That a copy was saved again across a restart, or was reported as refused after a 401, has been mended since.
 
 ## Cost
 
-Up to 2 MB of heap, and a hash of each write that has a key. A write *without* a condition that a browser resends across a restart of the replica is still saved twice, and reported as saved.
-A copy that is refused before its body is read, because the token was withdrawn between the two or the body stalled, is still reported as refused.
+Up to 3 MB of heap and 1.5 MB of disk, in two new files that earlier releases ignore. A commit in which some request has a key takes two fsyncs, and every write of `client-js` has one.
+A copy is a new write if 10,000 other keys came between the two, or the log's folder was lost.

@@ -34,7 +34,7 @@ A write that was made before its writer had seen a stamp from far ahead also los
 ## Test
 
 `WrongWallClockTest` has a case for each rule but the 503, which is in `StoreFaultTest`, and the new clock after 65,536 records, in `LiveValueCacheTest`. `StampAudit` knows every stamp exactly, in all simulated runs.
-@SEEN@
+The script as it was, with a depot ten years ahead and two trains, passes with and without its write. So do both modes of `one-wrong-clock-breaks-latest-for-good`, and a train that is two minutes slow still wins. The script now shows what is left.
 
 ## Attack
 

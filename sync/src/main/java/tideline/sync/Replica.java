@@ -3,6 +3,7 @@ package tideline.sync;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
@@ -211,8 +212,13 @@ public final class Replica {
 
     /** Saves all of the edits or none, in order. They queue without bound, so the caller must bound what it admits. */
     public void write(List<Edit> edits, Consumer<WriteOutcome> done) {
+        write(edits, null, done);
+    }
+
+    /** @param key what the tags are to be kept under in the {@link tideline.sync.commit.ReceiptFile}, if anything */
+    public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
         env.loop().requireCurrent();
-        committer.write(edits, done);
+        committer.write(edits, key, done);
     }
 
     /** Returns the way to stop waiting, as do the next two. */

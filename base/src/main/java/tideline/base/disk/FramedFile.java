@@ -55,6 +55,14 @@ public final class FramedFile implements AutoCloseable {
         sync();
     }
 
+    /** As {@link #cutAt}, for a caller that will sync, and to whom frames that come back do no harm until then. */
+    public void resumeAt(long offset) {
+        end = offset;
+        if (file.size() > end) {
+            file.truncate(end);
+        }
+    }
+
     public void syncIfDue() {
         if (end - syncedEnd >= SYNC_EVERY_BYTES) {
             sync();

@@ -39,6 +39,7 @@ import tideline.server.api.records.PreconditionCost;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
+import tideline.server.api.records.RepeatedWrites;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -60,6 +61,7 @@ public final class HttpApi implements Handler {
     private final Supplier<Tokens> tokens;
     private final Metrics metrics;
     private final RecordReads reads;
+    private final RepeatedWrites repeats;
     private final Quota readsUnderWay = new Quota(Limit.READS);
     private final Semaphore reporting = new Semaphore(REPORTS_AT_ONCE, true);
     private final List<Route> routes;
@@ -79,7 +81,8 @@ public final class HttpApi implements Handler {
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler);
-        var writes = new RecordWrites(replica, new PreconditionCost(store, scheduler), ownPuts, metrics);
+        this.repeats = new RepeatedWrites(replica);
+        var writes = new RecordWrites(replica, repeats, new PreconditionCost(store, scheduler), ownPuts, metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, feedEpochs, spools);
         var backups = new BackupCall(replica);
@@ -118,6 +121,10 @@ public final class HttpApi implements Handler {
 
     @Override
     public Response handle(Request request) throws IOException {
+        return repeats.attend(request.header(RepeatedWrites.KEY_HEADER), () -> serve(request));
+    }
+
+    private Response serve(Request request) throws IOException {
         RequestTarget target = request.target();
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
         var authorisation =

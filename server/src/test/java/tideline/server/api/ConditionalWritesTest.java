@@ -158,4 +158,34 @@ class ConditionalWritesTest {
     private static Answer batch(String... lines) throws Exception {
         return depot.call("POST", "/v1/batch", String.join("\n", lines));
     }
+
+    @Test
+    void aKeyOutlivesARestart(@TempDir Path other) throws Exception {
+        String path = "/v1/records/c/resent";
+        String tag;
+        try (var first = TestServer.depot(other, "restarted")) {
+            tag = first.call("PUT", path, "{\"n\":1}", "Idempotency-Key", "k").tag();
+        }
+        try (var second = TestServer.depot(other, "restarted")) {
+            String later = second.put(path, "{\"n\":5}").tag();
+
+            assertEquals(
+                    tag,
+                    second.call("PUT", path, "{\"n\":1}", "Idempotency-Key", "k")
+                            .tag());
+            assertEquals(later, second.get(path).tag());
+        }
+    }
+
+    @Test
+    void aCopyThatIsRefusedBeforeItsEditsAreKnownVouchesForNothing() throws Exception {
+        String path = "/v1/records/c/cut-short";
+        depot.call("PUT", path, "{}", "Idempotency-Key", "seen").expect(200);
+
+        Answer copy = depot.call("PUT", path, "{", "Idempotency-Key", "seen").expect(400);
+        Answer fresh = depot.call("PUT", path, "{", "Idempotency-Key", "fresh").expect(400);
+
+        assertEquals("0", copy.header("Tideline-Keys-Kept-Millis"));
+        assertTrue(Long.parseLong(fresh.header("Tideline-Keys-Kept-Millis")) > 0);
+    }
 }

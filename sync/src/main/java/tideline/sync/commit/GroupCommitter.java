@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
@@ -31,8 +32,6 @@ public final class GroupCommitter {
     /** Until an overtaken clock's unsent writes are copied, a crash would lose them. */
     private static final long COPY_WITHIN_MILLIS = 30_000;
 
-    private record Request(List<Edit> edits, Consumer<WriteOutcome> done) {}
-
     private sealed interface Attempt {}
 
     private record Committed(LogWriter.Commit commit) implements Attempt {}
@@ -45,7 +44,7 @@ public final class GroupCommitter {
     private final LogWriter logWriter;
     private final Applier applier;
     private final Confirmations confirmations;
-    private final Deque<Request> requests = new ArrayDeque<>();
+    private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
     private List<RemoteBatch> logging = List.of();
 
@@ -71,8 +70,8 @@ public final class GroupCommitter {
         this.confirmations = confirmations;
     }
 
-    public void write(List<Edit> edits, Consumer<WriteOutcome> done) {
-        requests.add(new Request(edits, done));
+    public void write(List<Edit> edits, @Nullable String key, Consumer<WriteOutcome> done) {
+        requests.add(new ClientRequest(edits, key, done));
         commitNext();
     }
 
@@ -136,7 +135,7 @@ public final class GroupCommitter {
             leaveClock();
             return;
         }
-        List<Request> group = takeRequests();
+        List<ClientRequest> group = takeRequests();
         // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
         // And one that has just waited for a slice of a backlog does not wait for another.
         boolean alone = !group.isEmpty() && (diskFull || tookBacklog);
@@ -148,9 +147,8 @@ public final class GroupCommitter {
         committing = true;
         logging = slice;
         gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
-        List<List<Edit>> edits = group.stream().map(Request::edits).toList();
         LogWriter.Moment now = now();
-        env.loop().offload(Lane.COMMIT, () -> tryCommit(edits, slice, now), attempt -> {
+        env.loop().offload(Lane.COMMIT, () -> tryCommit(group, slice, now), attempt -> {
             committing = false;
             logging = List.of();
             switch (attempt) {
@@ -231,10 +229,10 @@ public final class GroupCommitter {
         return true;
     }
 
-    private Attempt tryCommit(List<List<Edit>> edits, List<RemoteBatch> slice, LogWriter.Moment now) {
+    private Attempt tryCommit(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Moment now) {
         LogWriter.Commit commit;
         try {
-            commit = logWriter.commit(edits, slice, now);
+            commit = logWriter.commit(group, slice, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         } catch (LogWriter.RequestFault fault) {
@@ -250,7 +248,7 @@ public final class GroupCommitter {
         return new Committed(commit);
     }
 
-    private void announce(List<Request> group, List<RemoteBatch> slice, LogWriter.Commit commit) {
+    private void announce(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Commit commit) {
         if (!commit.writes().isEmpty()) {
             confirmations.wrote(commit.writes().getLast().tag());
         }
@@ -274,7 +272,7 @@ public final class GroupCommitter {
         }
     }
 
-    private void refuse(List<Request> group, List<RemoteBatch> slice, long roomBytes) {
+    private void refuse(List<ClientRequest> group, List<RemoteBatch> slice, long roomBytes) {
         setDiskFull(true);
         roomWhenFullBytes = roomBytes;
         if (slice.isEmpty()) {
@@ -286,7 +284,7 @@ public final class GroupCommitter {
     }
 
     /** Nothing was logged, so everything but the request at fault can simply be tried again. */
-    private void isolate(List<Request> group, List<RemoteBatch> slice, RuntimeException cause) {
+    private void isolate(List<ClientRequest> group, List<RemoteBatch> slice, RuntimeException cause) {
         if (cause instanceof StoreDamagedException damage) {
             env.storeHealth().note(damage);
         }
@@ -299,7 +297,7 @@ public final class GroupCommitter {
         }
     }
 
-    private void putBack(List<Request> group, List<RemoteBatch> slice) {
+    private void putBack(List<ClientRequest> group, List<RemoteBatch> slice) {
         group.reversed().forEach(requests::addFirst);
         slice.reversed().forEach(deliveries::addFirst);
         dropOrphans();
@@ -312,12 +310,12 @@ public final class GroupCommitter {
         }
     }
 
-    private List<Request> takeRequests() {
+    private List<ClientRequest> takeRequests() {
         if (suspects > 0) {
             suspects--;
             return List.of(requests.remove());
         }
-        List<Request> group = new ArrayList<>();
+        List<ClientRequest> group = new ArrayList<>();
         for (long edits = 0, bytes = 0; edits < MAX_EDITS && bytes < MAX_LOCAL_BYTES && !requests.isEmpty(); ) {
             group.add(requests.remove());
             for (Edit edit : group.getLast().edits()) {

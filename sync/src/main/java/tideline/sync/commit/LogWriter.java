@@ -17,7 +17,6 @@ import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.WallTime;
-import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
@@ -71,6 +70,7 @@ final class LogWriter {
     /** How far the wall clock was ahead of the steady one, at the last look. */
     private long wallOffsetMillis;
 
+    private final ReceiptFile receipts;
     private final Queue<UnsentCopies> copying = new ArrayDeque<>();
 
     private long lastStampMillis;
@@ -80,6 +80,7 @@ final class LogWriter {
     LogWriter(Environment env) {
         this.env = env;
         this.running = env.runningClock();
+        this.receipts = new ReceiptFile(env.storage().disk());
         this.wallOffsetMillis = env.loop().wallMillis() - env.nowMillis();
         this.logged = env.causalContext(env.newest());
     }
@@ -88,10 +89,11 @@ final class LogWriter {
      * @throws DiskFullException if nothing was logged
      * @throws RequestFault likewise
      */
-    Commit commit(List<List<Edit>> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
+    Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
         leaveClockIfTimeJumped(now);
         leaveClockIfStampsMustFall(now);
-        var preconditions = new Preconditions(requests);
+        var preconditions =
+                new Preconditions(requests.stream().map(ClientRequest::edits).toList());
         FittedWrites fitted;
         List<Block> blocks;
         try {
@@ -103,6 +105,10 @@ final class LogWriter {
             throw new RequestFault(e);
         }
         List<Write> writes = fitted.writes();
+        List<WriteOutcome> answers = preconditions.outcomes(fitted.tags());
+        if (!writes.isEmpty()) {
+            receipts.write(receiptsOf(requests, answers));
+        }
         List<TickRanges> spans = blocks.stream().map(Block::ranges).toList();
         spans.forEach(logged::add);
 
@@ -132,7 +138,10 @@ final class LogWriter {
             throw e;
         }
         lastTick += writes.size();
-        return new Commit(writes, spans, preconditions.outcomes(fitted.tags()), outcomes);
+        if (!writes.isEmpty()) {
+            receipts.keep();
+        }
+        return new Commit(writes, spans, answers, outcomes);
     }
 
     /**
@@ -179,6 +188,16 @@ final class LogWriter {
         if (lastTick > 0 && (hasFallen || env.store().isSpent(running.id()))) {
             leaveClock(now);
         }
+    }
+
+    private static List<ReceiptFile.Receipt> receiptsOf(List<ClientRequest> requests, List<WriteOutcome> answers) {
+        List<ReceiptFile.Receipt> made = new ArrayList<>();
+        for (int i = 0; i < requests.size(); i++) {
+            if (requests.get(i).key() instanceof String key && answers.get(i) instanceof WriteOutcome.Saved(var tags)) {
+                made.add(new ReceiptFile.Receipt(key, tags));
+            }
+        }
+        return made;
     }
 
     private Commit log(UnsentCopies copies, UnsentCopies.Batch batch, Moment now) {

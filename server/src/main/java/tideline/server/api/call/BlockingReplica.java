@@ -118,11 +118,11 @@ public final class BlockingReplica {
     }
 
     /** Waits for as long as it takes: under overload a write is late, never refused. */
-    public WriteOutcome write(List<Edit> edits) throws IOException {
+    public WriteOutcome write(List<Edit> edits, @Nullable String key) throws IOException {
         return disk.makingRoom(
                 () -> {
                     var outcome = new CompletableFuture<WriteOutcome>();
-                    loop.execute(() -> replica.write(edits, outcome::complete));
+                    loop.execute(() -> replica.write(edits, key, outcome::complete));
                     return await(outcome);
                 },
                 WriteOutcome.DiskFull.class::isInstance);

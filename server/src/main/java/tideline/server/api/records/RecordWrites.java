@@ -34,12 +34,17 @@ public final class RecordWrites {
     private final PreconditionCost preconditions;
     private final PutsWhileRestoring ownPuts;
     private final Metrics metrics;
-    private final RepeatedWrites repeats = new RepeatedWrites();
+    private final RepeatedWrites repeats;
 
     public RecordWrites(
-            BlockingReplica replica, PreconditionCost preconditions, PutsWhileRestoring ownPuts, Metrics metrics) {
+            BlockingReplica replica,
+            RepeatedWrites repeats,
+            PreconditionCost preconditions,
+            PutsWhileRestoring ownPuts,
+            Metrics metrics) {
         this.ownPuts = ownPuts;
         this.replica = replica;
+        this.repeats = repeats;
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
         this.metrics = metrics;
@@ -106,10 +111,11 @@ public final class RecordWrites {
         if (edits.isEmpty()) {
             return List.of();
         }
-        return repeats.saveOnce(call.request().header(RepeatedWrites.KEY_HEADER), edits, () -> commit(edits, call));
+        return repeats.saveOnce(
+                call.request().header(RepeatedWrites.KEY_HEADER), edits, identity -> commit(edits, identity, call));
     }
 
-    private List<Tag> commit(List<Edit> edits, Call call) throws IOException {
+    private List<Tag> commit(List<Edit> edits, @Nullable String identity, Call call) throws IOException {
         preconditions.admit(edits, call.request());
         call.authorisation().require();
         ReplicaState state = replica.state();
@@ -118,7 +124,7 @@ public final class RecordWrites {
         }
         long spell = ownPuts.spell();
         long start = System.nanoTime();
-        WriteOutcome outcome = replica.write(edits);
+        WriteOutcome outcome = replica.write(edits, identity);
         preconditions.release(call.request());
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {

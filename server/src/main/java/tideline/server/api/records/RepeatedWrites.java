@@ -1,5 +1,7 @@
 package tideline.server.api.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -12,30 +14,43 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tideline.base.budget.LimitExceededException;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
+import tideline.clock.CausalContext;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
+import tideline.server.api.call.BlockingReplica;
 import tideline.server.http.Problem;
+import tideline.server.http.Response;
+import tideline.sync.commit.ReceiptFile;
+import tideline.sync.model.ReplicaState;
 
 /**
  * Gives a request that comes again, with the same {@code Idempotency-Key} and the same edits, the tags that it got the
  * first time. A browser resends a request, unseen, when its connection is reset. The copy would be a second write, or
  * would fail its own condition.
  *
- * <p>Keys are kept in memory, and the oldest give way. So a refusal says how far back they reach, and a client that
- * first sent its request before then knows that it may have been saved. Thread-safe.
+ * <p>Keys outlive a restart, in the {@link ReceiptFile}, but the oldest give way. So a refusal says how far back they
+ * surely reach, and a client that first sent its request before then knows that it may have been saved. Thread-safe.
  */
 public final class RepeatedWrites {
     public static final String KEY_HEADER = "Idempotency-Key";
     public static final String KEPT_HEADER = "Tideline-Keys-Kept-Millis";
 
-    private static final int MAX_BYTES = 2 << 20;
-    private static final int BYTES_PER_KEY = 200;
+    private static final int MAX_BYTES = 3 << 20;
+    private static final int BYTES_PER_KEY = 300;
+
+    private static final int KEY_HASH_CHARS = 16;
 
     interface Saving {
-        List<Tag> run() throws IOException;
+        /** @param identity of the request and its copies, or null if it has no key */
+        List<Tag> run(@Nullable String identity) throws IOException;
+    }
+
+    public interface Serving {
+        Response run() throws IOException;
     }
 
     @SuppressWarnings("ArrayRecordComponent")
@@ -49,30 +64,82 @@ public final class RepeatedWrites {
         }
     }
 
+    private final BlockingReplica replica;
     private final Map<String, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
     private final SequencedMap<String, Receipt> receipts = new LinkedHashMap<>();
+
+    /** How many receipts, and requests that are being served, have each hash of a key. */
+    private final Map<String, Integer> uses = new ConcurrentHashMap<>();
+
     private int heapBytes;
     private volatile long keptSinceNanos = System.nanoTime();
+
+    public RepeatedWrites(BlockingReplica replica) {
+        this.replica = replica;
+        ReceiptFile.read(replica.storage().disk(), receipt -> remember(receipt.key(), receipt.tags()));
+    }
+
+    /**
+     * Serves any request. A copy may be refused before its edits are known, for its token or for a stalled body. If its
+     * key has been seen, such a refusal vouches for no time at all.
+     */
+    public Response attend(@Nullable String key, Serving serving) throws IOException {
+        if (key == null) {
+            return serving.run();
+        }
+        String keyHash = hashOf(key);
+        uses.merge(keyHash, 1, Integer::sum);
+        try {
+            return serving.run();
+        } catch (Problem refusal) {
+            throw withReach(refusal, keyHash);
+        } catch (LimitExceededException exceeded) {
+            throw withReach(Problem.over(exceeded.limit()), keyHash);
+        } finally {
+            release(keyHash);
+        }
+    }
 
     /** @param edits not empty */
     List<Tag> saveOnce(@Nullable String key, List<Edit> edits, Saving saving) throws IOException {
         if (key == null) {
-            return saving.run();
+            return saving.run(null);
         }
-        String identity = identityOf(key, edits);
+        String identity = hashOf(key) + hashOf(edits);
         var over = new CompletableFuture<Boolean>();
         while (underWay.putIfAbsent(identity, over) instanceof CompletableFuture<Boolean> twin) {
             twin.join();
         }
         try {
-            return receiptOf(identity) instanceof Receipt earlier ? earlier.tags() : remember(identity, saving.run());
-        } catch (Problem refusal) {
-            long keptMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
-            throw refusal.withHeader(KEPT_HEADER, Long.toString(keptMillis));
+            return receiptOf(identity) instanceof Receipt earlier && wasLogged(earlier)
+                    ? earlier.tags()
+                    : remember(identity, saving.run(identity));
         } finally {
             underWay.remove(identity);
             over.complete(true);
         }
+    }
+
+    /** A crash may have come between a receipt and its writes. A replica that is restoring may also have lost them. */
+    private boolean wasLogged(Receipt receipt) {
+        boolean isRestoring = replica.state() == ReplicaState.RESTORING;
+        var held = new CausalContext(
+                replica.storage().lineage(), replica.storage().store().applied());
+        boolean isHeld = held.covers(receipt.clock(), receipt.ticks()[receipt.ticks().length - 1]);
+        if (!isHeld && isRestoring) {
+            throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");
+        }
+        return isHeld;
+    }
+
+    private Problem withReach(Problem refusal, String keyHash) {
+        boolean isCopy = uses.getOrDefault(keyHash, 0) > 1;
+        long keptMillis = isCopy ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
+        return refusal.withHeader(KEPT_HEADER, Long.toString(keptMillis));
+    }
+
+    private void release(String keyHash) {
+        uses.computeIfPresent(keyHash, (_, count) -> count == 1 ? null : count - 1);
     }
 
     private synchronized @Nullable Receipt receiptOf(String identity) {
@@ -82,20 +149,32 @@ public final class RepeatedWrites {
     private synchronized List<Tag> remember(String identity, List<Tag> tags) {
         long[] ticks = tags.stream().mapToLong(Tag::tick).toArray();
         var receipt = new Receipt(tags.getFirst().clock(), ticks, System.nanoTime());
+        uses.merge(identity.substring(0, KEY_HASH_CHARS), 1, Integer::sum);
+        forget(identity);
         receipts.put(identity, receipt);
         heapBytes += receipt.heapBytes();
         while (heapBytes > MAX_BYTES) {
-            Receipt oldest = receipts.pollFirstEntry().getValue();
-            heapBytes -= oldest.heapBytes();
-            keptSinceNanos = oldest.savedNanos();
+            keptSinceNanos = receipts.firstEntry().getValue().savedNanos();
+            forget(receipts.firstEntry().getKey());
         }
         return tags;
     }
 
-    /** With the edits, so that a key which is used again for another write does not make that pass for saved. */
-    private static String identityOf(String key, List<Edit> edits) {
+    private void forget(String identity) {
+        if (receipts.remove(identity) instanceof Receipt gone) {
+            heapBytes -= gone.heapBytes();
+            release(identity.substring(0, KEY_HASH_CHARS));
+        }
+    }
+
+    private static String hashOf(String key) {
+        return HexFormat.of().formatHex(Checksums.sha256().digest(key.getBytes(UTF_8)), 0, KEY_HASH_CHARS / 2);
+    }
+
+    /** Part of a request's identity, so that a key which is used again for another write does not make that pass for saved. */
+    private static String hashOf(List<Edit> edits) {
         MessageDigest hash = Checksums.sha256();
-        var out = new ByteWriter().string(key);
+        var out = new ByteWriter();
         for (Edit edit : edits) {
             out.string(edit.op() + " " + edit.merge() + " " + edit.resolves() + " " + edit.precondition());
             out.string(edit.key().collection())
@@ -108,6 +187,6 @@ public final class RepeatedWrites {
             hash.update(out.buffer(), 0, out.size());
             out.clear();
         }
-        return HexFormat.of().formatHex(hash.digest(), 0, 16);
+        return HexFormat.of().formatHex(hash.digest(), 0, 12);
     }
 }

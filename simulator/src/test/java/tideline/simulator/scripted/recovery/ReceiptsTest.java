@@ -1,0 +1,84 @@
+package tideline.simulator.scripted.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.Machine;
+import tideline.sync.commit.ReceiptFile;
+import tideline.sync.model.WriteOutcome;
+
+/** A request with a key is saved if and only if a receipt names writes that are held. */
+class ReceiptsTest extends Script {
+    private final List<WriteOutcome> outcomes = new ArrayList<>();
+    private Machine depot;
+
+    @RepeatedTest(SEEDS)
+    void whereverThePowerIsCut() {
+        int operations = 0;
+        for (boolean survived = false; !survived; operations++) {
+            begin();
+            depot.cutPowerAfter(operations);
+            send("keyed");
+            fleet.runUntil(() -> !depot.isUp() || !outcomes.isEmpty());
+            survived = depot.isUp();
+            requireReceiptsToBeTrueAfterAPowerCut();
+        }
+        assertTrue(operations > 4, operations + " operations");
+    }
+
+    @RepeatedTest(SEEDS)
+    void alsoIfTheLogHadNoRoomAndAnotherWriteTookTheTick() {
+        begin();
+        depot.leaveRoomFor(40);
+        send("keyed");
+        fleet.runUntil(() -> !outcomes.isEmpty());
+        assertEquals(List.of(new WriteOutcome.DiskFull()), outcomes);
+        assertTrue(depot.disk().sizeOf("receipts") > 0);
+
+        depot.freeDisk();
+        save(depot, 1);
+        requireReceiptsToBeTrueAfterAPowerCut();
+    }
+
+    private void begin() {
+        startAfresh();
+        outcomes.clear();
+        depot = fleet.addDepot("depot-1");
+        fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(depot, 1);
+    }
+
+    private void send(String key) {
+        var edit = new Edit(Op.PUT, Merge.KEEP, new Key("resent", key), List.of(), List.of());
+        depot.loop().run(() -> depot.replica().write(List.of(edit), key, outcomes::add));
+    }
+
+    private void requireReceiptsToBeTrueAfterAPowerCut() {
+        if (depot.isUp()) {
+            depot.cutPower();
+        }
+        finish();
+        fleet.runFor(ofSeconds(1));
+        List<Write> held =
+                depot.held().numbers().mapToObj(fleet.ledger()::write).toList();
+        List<Tag> named = new ArrayList<>();
+        ReceiptFile.read(depot.disk(), receipt -> named.addAll(receipt.tags()));
+        assertEquals(
+                held.stream()
+                        .filter(write -> write.key().collection().equals("resent"))
+                        .toList(),
+                held.stream().filter(write -> named.contains(write.tag())).toList());
+    }
+}
