@@ -16,15 +16,16 @@ An address was taken for the replica's own by the name that answered, and for go
 ## Mend
 
 It is so only if the greeting has this run's instance, and is dialled again every 30 s. A namesake counts as a peer that has yet to answer.
+An address is also served only by a link with the very run that last answered there. If two addresses have answered to one name, the one that carries no link is dialled again every 30 s.
 
 ## Test
 
-`OfflineTest.aDepotThatHasMetItsNamesake…` failed on the code before the mend. `depotsThatShareOneListOfPeers…` tests the trap. The script passes.
+`OfflineTest.aDepotThatHasMetItsNamesake…` and two cases of `DiallingTest` failed on the code before their mends. `depotsThatShareOneListOfPeers…` tests the trap. The script passes, and so does the attacker's.
 
 ## Attack
 
-Only read, and its script was rerun and passed. Nothing was found.
+With real processes, an address that had once answered under *another* linked depot's name was never dialled again, so that its depot said `current` and 404, and the fleet never converged. That is mended.
 
 ## Cost
 
-A replica that lists itself greets itself every 30 s.
+A replica that lists itself, or one peer twice, greets it every 30 s. A depot greets a peer that has restarted once more, even if that one has dialled first.

@@ -12,7 +12,6 @@ import tideline.sync.link.Link;
 import tideline.sync.metadata.ReplicaMetadata.Contact;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
-import tideline.sync.wire.Message.Hello;
 
 /**
  * Keeps a depot linked to all its peers, and a train to the best one that answers. A second keeps a train linked to
@@ -26,8 +25,8 @@ final class Dialler {
     private static final long MAX_RETRY_MILLIS = 1_000;
     private static final long SHUN_MILLIS = 5_000;
 
-    /** A floating address may lead to this replica at first, and to another later. */
-    private static final long SELF_RETRY_MILLIS = 30_000;
+    /** A floating address may lead to this replica or to another of its peers at first, and to a third later. */
+    private static final long RECHECK_MILLIS = 30_000;
 
     /** How long an attempt that is being answered, if slowly, holds off the next. */
     private static final long PATIENCE_MILLIS = 4_000;
@@ -48,6 +47,8 @@ final class Dialler {
         /** Whether it was this very run that last answered. A namesake is a peer like any other. */
         boolean isSelf;
 
+        long instance;
+        long answeredMillis;
         long nextDialMillis;
         long shunnedUntilMillis = Long.MIN_VALUE;
 
@@ -169,9 +170,11 @@ final class Dialler {
         for (Route route : routes) {
             if (route.attempts.contains(link)) {
                 route.name = link.name();
+                route.instance = link.instance();
+                route.answeredMillis = env.nowMillis();
                 route.isSelf = isSelf;
                 if (link.name().equals(env.name())) {
-                    route.nextDialMillis = env.nowMillis() + (isSelf ? SELF_RETRY_MILLIS : SHUN_MILLIS);
+                    route.nextDialMillis = env.nowMillis() + (isSelf ? RECHECK_MILLIS : SHUN_MILLIS);
                 }
             }
         }
@@ -183,7 +186,7 @@ final class Dialler {
                 route.lastFailure = reason;
             }
         }
-        if (link.hasBeenUp() && !keepsAll) {
+        if (link.hasBeenUp() && !keepsAll && isListed(link)) {
             startOver();
         }
     }
@@ -238,12 +241,29 @@ final class Dialler {
 
     private boolean isSatisfied(Route route) {
         if (!keepsAll) {
-            return links.anyChosen(hello -> hello.role() == Role.DEPOT);
+            return links.anyChosen(link -> link.role() == Role.DEPOT && isListed(link));
         }
-        // A peer that has restarted answers as a new instance, while the link to the old one is still timing out.
-        Hello answer = greeted(route) instanceof Link link ? link.hello() : null;
-        return links.anyChosen(
-                hello -> hello.name().equals(route.name) && (answer == null || answer.instance() == hello.instance()));
+        if (sharesName(route)
+                && env.nowMillis() - route.answeredMillis >= RECHECK_MILLIS
+                && route.attempts.stream().noneMatch(Link::hasProceeded)) {
+            return false;
+        }
+        // A namesake will not do, and nor will a link to the peer's earlier run that is still timing out.
+        return links.anyChosen(link -> isWithLastAnswerer(link, route));
+    }
+
+    /** Anybody with a certificate can call, and say that it is a depot. */
+    private boolean isListed(Link link) {
+        return link.address() != null || hasReached(link.name());
+    }
+
+    private boolean sharesName(Route route) {
+        return route.name != null
+                && routes.stream().anyMatch(other -> other != route && Objects.equals(route.name, other.name));
+    }
+
+    private static boolean isWithLastAnswerer(Link link, Route route) {
+        return link.name().equals(route.name) && link.instance() == route.instance;
     }
 
     /** A train that has a link dials no other depot, so how its last attempt ended says nothing about that depot now. */
@@ -252,7 +272,9 @@ final class Dialler {
     }
 
     private boolean isUp(Route route) {
-        return route.name != null && links.isUp(route.name);
+        return route.name != null
+                && links.isUp(route.name)
+                && (!sharesName(route) || links.anyChosen(link -> isWithLastAnswerer(link, route)));
     }
 
     private String nameOf(Route route, UnaryOperator<String> nameAt) {

@@ -53,9 +53,8 @@ final class LinkTable {
     }
 
     /** Whether there is a link to such a peer that is up, or is about to be. */
-    boolean anyChosen(Predicate<Hello> peer) {
-        return links.stream()
-                .anyMatch(link -> link.hasProceeded() && link.hello() instanceof Hello hello && peer.test(hello));
+    boolean anyChosen(Predicate<Link> peer) {
+        return links.stream().anyMatch(link -> link.hasProceeded() && link.hello() != null && peer.test(link));
     }
 
     void add(Link link) {
