@@ -26,7 +26,7 @@ Three cases of `ForgedRetirementTest` failed without the mend, and the fourth gu
 
 ## Attack
 
-None yet.
+With real processes, a thief hid its retirement behind another of its reports until the revocation was over. That is mended, and has a case of its own in the test, which failed first.
 
 ## Cost
 

@@ -22,7 +22,8 @@ A link's frames get the loop for 10 ms, or for one frame, and then wait behind a
 
 ## Attack
 
-None yet.
+With real processes, frames that waited for their turn kept the memory that all links share, so that other links fell silent. That came with the first mend, is mended, and has a case in the test, which failed first.
+A depot also passed on more overdue writes than its fellow would take, which ended their link. It now sends a part. Only the attacker's script shows that.
 
 ## Cost
 

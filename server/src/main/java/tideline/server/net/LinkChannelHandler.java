@@ -231,14 +231,17 @@ final class LinkChannelHandler extends SimpleChannelInboundHandler<ByteBuf> {
         // One word back for many reads, so that a quiet link wakes the socket's thread no more than it must.
         boolean last = ++unseenReads == MAX_UNSEEN_READS / 2;
         readOrPause();
-        loop.execute(() -> connection.received(byteCount, taken, () -> {
+        loop.execute(() -> {
+            connection.received(byteCount, taken, () -> {
+                if (last) {
+                    channel.eventLoop().execute(this::loopCaughtUp);
+                }
+            });
+            // Those that must wait for another turn are only a few reads' worth, and must hold up no other link.
             if (countedBytes > 0) {
                 connection.memory().seen(countedBytes);
             }
-            if (last) {
-                channel.eventLoop().execute(this::loopCaughtUp);
-            }
-        }));
+        });
     }
 
     /** Once one has been lost, all that follow it are too. */

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -17,6 +18,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tideline.base.budget.DiskBudget;
+import tideline.base.budget.DiskShare;
+import tideline.server.http.SpoolSpace;
 import tideline.sync.host.Connection;
 
 /** A real socket, whose frames are small and each cost the loop some time. */
@@ -25,7 +29,9 @@ class LinkTurnsTest {
     private static final Duration COST = Duration.ofMillis(20);
 
     private final ThreadedLoop loop = new ThreadedLoop(Throwable::printStackTrace);
-    private final SocketNetwork network = new SocketNetwork(loop, null, true, LinkMemory.withoutDisk());
+    private final LinkMemory memory = new LinkMemory(
+            new SpoolSpace(Path.of(""), Long.MAX_VALUE, new DiskBudget(0, () -> 0), DiskShare.LINK_SPOOLS), 1, 1);
+    private final SocketNetwork network = new SocketNetwork(loop, null, true, memory);
     private final AtomicInteger seen = new AtomicInteger();
     private final CountDownLatch begun = new CountDownLatch(1);
     private final CompletableFuture<Integer> seenAtTheEnd = new CompletableFuture<>();
@@ -54,12 +60,25 @@ class LinkTurnsTest {
         assertEquals(3, seenAtTheEnd.get());
     }
 
+    @Test
+    void whileTheyWaitTheyHoldNoneOfTheMemoryThatAllLinksShare() throws Exception {
+        try (Socket _ = send(1_000)) {
+            begun.await();
+            var seenWhenThereIsRoom = new CompletableFuture<Integer>();
+            Runnable inTurn = () -> seenWhenThereIsRoom.complete(seen.get());
+            if (memory.mayHandOver(0, inTurn)) {
+                inTurn.run();
+            }
+            assertTrue(seenWhenThereIsRoom.get() < 500);
+        }
+    }
+
     private Socket send(int frames) throws IOException {
         Channel port = network.bind(Address.parse("127.0.0.1:0"), _ -> new Slow());
         port.config().setAutoRead(true);
         var all = new ByteArrayOutputStream();
         for (int i = 0; i < frames; i++) {
-            all.writeBytes(ByteBufUtil.getBytes(LinkFrames.encode(new byte[1])));
+            all.writeBytes(ByteBufUtil.getBytes(LinkFrames.encode(new byte[2])));
         }
         var peer = new Socket("127.0.0.1", ((InetSocketAddress) port.localAddress()).getPort());
         peer.getOutputStream().write(all.toByteArray());

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
@@ -109,7 +110,7 @@ public final class FleetTracker {
     }
 
     public boolean isRetired(String name) {
-        return roster.retirementOf(name).isPresent();
+        return roster.isRetired(name);
     }
 
     /** This depot, and those that a chain of reported links leads to. */
@@ -152,7 +153,14 @@ public final class FleetTracker {
 
     /** Being the latest news of that replica, this counts on every depot that the retirement has reached. */
     private void unretire(String name) {
-        roster.retirementOf(name).ifPresent(retirement -> own.put(retirement.as(GONE, env.nowMillis())));
+        Sighting latest = own.sightingOf(name);
+        // Whether or not it counts just now, since another of the thief's reports may be hiding it.
+        table.all().stream()
+                .flatMap(report -> Stream.ofNullable(report.sightingOf(name)))
+                .filter(each -> each.presence() == RETIRED)
+                .filter(each -> latest == null || (!latest.isLinked() && latest.heardMillis() <= each.heardMillis()))
+                .findFirst()
+                .ifPresent(retirement -> own.put(retirement.as(GONE, env.nowMillis())));
     }
 
     private static List<String> retiredIn(ReportChanges changes) {

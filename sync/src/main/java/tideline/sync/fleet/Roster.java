@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -61,13 +60,13 @@ final class Roster {
     }
 
     /** Without working out the whole list, since it is asked often. */
-    Optional<Sighting> retirementOf(String name) {
+    boolean isRetired(String name) {
         return table.all().stream()
                 .flatMap(report -> Stream.ofNullable(report.sightingOf(name))
                         .map(each -> new Entry(each, report, table.isLive(report))))
                 .max(WORTH)
-                .map(Entry::sighting)
-                .filter(sighting -> sighting.presence() == Sighting.Presence.RETIRED);
+                .filter(entry -> entry.sighting().presence() == Sighting.Presence.RETIRED)
+                .isPresent();
     }
 
     FleetView view() {

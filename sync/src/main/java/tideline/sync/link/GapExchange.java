@@ -20,6 +20,10 @@ import tideline.sync.wire.Peer;
 /** What one link carries about the writes that either end knows itself to lack. A peer of an older version is told none of it. */
 public final class GapExchange {
     private static final long OVERDUE_INTERVAL_MILLIS = 2_000;
+
+    /** The most that every peer takes. What callers have made up between them may be more. */
+    private static final int MOST_OVERDUE_HEADS = 100_000;
+
     private static final long NOT_BACK = Long.MAX_VALUE;
 
     private final Environment env;
@@ -81,7 +85,10 @@ public final class GapExchange {
     public void tellOverdue(ClockMap map) {
         if (env.nowMillis() >= nextOverdueMillis && !map.isEmpty()) {
             nextOverdueMillis = env.nowMillis() + OVERDUE_INTERVAL_MILLIS;
-            send(new Overdue(map));
+            send(new Overdue(
+                    map.size() <= MOST_OVERDUE_HEADS
+                            ? map
+                            : ClockMap.of(map.heads().subList(0, MOST_OVERDUE_HEADS))));
         }
     }
 

@@ -7,6 +7,12 @@ import static tideline.sync.model.ReplicaState.OFFLINE;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.Role;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.ReportChanges;
+import tideline.sync.wire.ReportChanges.Edition;
+import tideline.sync.wire.Sighting;
+import tideline.sync.wire.Sighting.Presence;
 
 /** A certificate does not prove a role, so a thief can call as a depot and retire one that is only cut off. */
 class ForgedRetirementTest extends StateScript {
@@ -56,6 +62,30 @@ class ForgedRetirementTest extends StateScript {
         stay(OFFLINE, ofSeconds(30), depots.get(2));
     }
 
+    @RepeatedTest(SEEDS)
+    void norIfAnotherOfItsReportsHidesItUntilThen() {
+        List<Machine> depots = addDepots(2);
+        Machine victim = depots.getLast();
+        fleet.converge();
+        fleet.network().isolate(depots.getFirst());
+        fleet.runFor(ofSeconds(15));
+        var thief = new FalseDepot(victim);
+        var hiding = new Edition(FalseDepot.INSTANCE, 1);
+        thief.say(report(hiding, Presence.LINKED, List.of()));
+        fleet.runFor(ofSeconds(1));
+        thief.say(report(new Edition(8, 1), Presence.RETIRED, List.of(hiding)));
+        for (int second = 0; second < 7; second++) {
+            thief.say(new Message.ReportsHeld(List.of()));
+            fleet.runFor(ofSeconds(1));
+        }
+
+        fleet.revoke(FalseDepot.NAME);
+        fleet.runFor(ofSeconds(1));
+        thief.hangUp();
+
+        stay(OFFLINE, ofSeconds(30), victim);
+    }
+
     /** Revoking a depot is the first step in replacing it. */
     @RepeatedTest(SEEDS)
     void whatAListedPeerRetiredStaysRetired() {
@@ -73,6 +103,16 @@ class ForgedRetirementTest extends StateScript {
 
         become(CURRENT, depots.get(2));
         stay(CURRENT, ofSeconds(30), depots.get(2));
+    }
+
+    private static Message report(Edition edition, Presence presence, List<Edition> inherited) {
+        var sighting = new Sighting(
+                "depot-1",
+                presence,
+                0,
+                new Sighting.Build(Role.DEPOT, 0, 4, null),
+                new Sighting.Progress(OFFLINE, 0, 0, null));
+        return new Message.Report(new ReportChanges(FalseDepot.NAME, edition, 0, 0, inherited, List.of(sighting)));
     }
 
     private Machine retireAsAThief(Machine absent, Machine victim) {
