@@ -1,79 +1,115 @@
 package tideline.lab.usage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import tideline.base.disk.FileTrees;
 import tideline.lab.fleet.LinkProxy;
-import tideline.lab.fleet.LinkShape;
-import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.sync.model.Role;
 
-/** The runbook's procedures that wipe a disk, step by step, while every replica's clients go on writing. */
-class RunbookIT {
-    /** So that the last writes before a stop are always still on their way. */
-    private static final LinkShape DISTANT = new LinkShape(0, 300);
-
-    private final Set<String> saved = ConcurrentHashMap.newKeySet();
-    private final List<Thread> writers = new ArrayList<>();
-    private volatile boolean writing = true;
-
-    @AutoClose
-    private final LocalFleet fleet = new LocalFleet();
+/** The runbook's procedures that wipe a disk or bring records back, step by step, while every replica's clients go on writing. */
+class RunbookIT extends BusyFleet {
+    private final ReplicaSpec first = fleet.spec("depot-1", Role.DEPOT);
+    private final ReplicaSpec second = fleet.spec("depot-2", Role.DEPOT);
+    private final ReplicaProcess depot = fleet.add(dialling(first, second));
+    private final ReplicaProcess other = fleet.add(dialling(second, first));
+    private final ReplicaProcess train = fleet.add(dialling(fleet.spec("train-1", Role.TRAIN), first, second));
 
     RunbookIT() throws IOException {}
 
     @Test
-    @Timeout(600)
     void noProcedureLosesAConfirmedWrite() throws Exception {
-        ReplicaSpec first = fleet.spec("depot-1", Role.DEPOT);
-        ReplicaSpec second = fleet.spec("depot-2", Role.DEPOT);
-        ReplicaProcess depot = fleet.add(dialling(first, second));
-        ReplicaProcess other = fleet.add(dialling(second, first));
-        ReplicaProcess train = fleet.add(dialling(fleet.spec("train-1", Role.TRAIN), first, second));
-        fleet.startAll();
-        try {
-            fleet.replicas().forEach(replica -> writers.add(Thread.ofVirtual().start(() -> keepWriting(replica))));
-            replace(depot);
-            replace(train);
-            goBackByWayOfABackup(depot);
-            retire(train, other);
-            retire(depot, other);
-        } finally {
-            writing = false;
-        }
-        for (Thread writer : writers) {
-            writer.join();
-        }
+        startUnderLoad(depot, other, train);
+        replace(depot);
+        replace(train);
+        goBackByWayOfABackup(depot);
+        retire(train, other);
+        retire(depot, other);
 
-        String export =
-                other.api().get("/v1/export?wait_for=current&timeout=60s").body();
-        assertFalse(saved.isEmpty());
-        assertEquals(
-                List.of(),
-                saved.stream().filter(id -> !export.contains('"' + id + '"')).toList());
+        assertNothingLostAt(other);
     }
 
-    /** "Replacing a depot", and the end of "Replicas that differ". */
-    private static void replace(ReplicaProcess replica) throws Exception {
-        untilSynced(replica);
-        stopAndWipe(replica);
-        replica.start();
-        untilSynced(replica);
+    @Test
+    void undoingAMistakeBringsBackWhatItDeletedAndKeepsWhatCameSince() throws Exception {
+        startUnderLoad(depot, other, train);
+        awaitWritesAt(depot);
+        untilSynced(depot);
+        List<String> mistaken =
+                saved.stream().filter(id -> id.startsWith("depot-1")).limit(10).toList();
+        Path backup = fleet.folder().resolve("backup");
+        tideline("backup", backup, "--url", depot.api().url());
+        tideline("verify", backup);
+        for (String id : mistaken) {
+            depot.api().call("DELETE", "/v1/records/defects/" + id, "");
+        }
+
+        Path old = fleet.folder().resolve("old");
+        tideline("restore", backup, "--data", old);
+        tideline(
+                "import",
+                exportInIsolation("depot-1", Role.DEPOT, old),
+                "--url",
+                depot.api().url());
+
+        assertNothingLostAt(other);
+    }
+
+    @Test
+    void givingUpADestroyedWriteKeepsThoseThatFollowedIt() throws Exception {
+        startUnderLoad(depot, other, train);
+        untilSynced(train);
+        linksOf(train).forEach(LinkProxy::cut);
+        destroyAnUnsentWrite();
+        linksOf(train).forEach(LinkProxy::heal);
+        train.start();
+        awaitWritesAt(train);
+        assertEquals("restoring", train.api().get("/v1/status").state());
+
+        assertEquals(0, train.stop());
+        Path printed = Files.writeString(
+                fleet.folder().resolve("saved.ndjson"),
+                tideline("salvage", train.spec().data()));
+        tideline("import", printed, "--url", depot.api().url());
+        train.start();
+        tideline("accept-loss", "--url", train.api().url());
+        assertEquals(0, train.stop());
+        FileTrees.delete(train.spec().data().resolve("salvage"));
+        train.start();
+
+        assertNothingLostAt(other);
+    }
+
+    /** It is so large that a place well before the end of the log can only be a part of it. */
+    private void destroyAnUnsentWrite() throws Exception {
+        byte[] photo = new byte[700_000];
+        new SplittableRandom(1).nextBytes(photo);
+        train.api()
+                .call(
+                        "PUT",
+                        "/v1/records/photos/P1",
+                        "{\"jpeg\":\"" + Base64.getEncoder().encodeToString(photo) + "\"}");
+        awaitWritesAt(train);
+        train.kill();
+        Path segment = FileTrees.children(train.spec().data().resolve("log")).stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(segment);
+        int end = bytes.length;
+        while (bytes[end - 1] == 0) {
+            end--;
+        }
+        Arrays.fill(bytes, end - 304_096, end - 300_000, (byte) 0);
+        Files.write(segment, bytes);
     }
 
     private void goBackByWayOfABackup(ReplicaProcess replica) throws Exception {
@@ -84,65 +120,5 @@ class RunbookIT {
         tideline("restore", backup, "--data", replica.spec().data());
         replica.start();
         untilSynced(replica);
-    }
-
-    private static void retire(ReplicaProcess replica, ReplicaProcess depot) throws Exception {
-        untilSynced(replica);
-        stopAndWipe(replica);
-        // The news that its link has ended takes a moment.
-        while (depot.api()
-                        .send("DELETE", "/v1/fleet/" + replica.spec().name(), new byte[0])
-                        .status()
-                == 409) {
-            Thread.sleep(100);
-        }
-    }
-
-    private static void stopAndWipe(ReplicaProcess replica) throws Exception {
-        int loggedBefore = Files.readString(replica.spec().logFile()).length();
-        assertEquals(0, replica.stop());
-        String logged = Files.readString(replica.spec().logFile()).substring(loggedBefore);
-        assertTrue(logged.contains("handed over: another disk has every write"), logged);
-        replica.wipe();
-    }
-
-    private static void untilSynced(ReplicaProcess replica) throws Exception {
-        tideline("status", "--until-synced", "2m", "--url", replica.api().url());
-    }
-
-    private ReplicaSpec dialling(ReplicaSpec replica, ReplicaSpec... depots) throws IOException {
-        for (ReplicaSpec depot : depots) {
-            LinkProxy link = fleet.linkTo(depot);
-            link.shape(DISTANT);
-            replica = replica.withPeers(List.of(link.address()));
-        }
-        return replica;
-    }
-
-    private void keepWriting(ReplicaProcess replica) {
-        for (int count = 0; writing; count++) {
-            String id = replica.spec().name() + "-" + count;
-            try {
-                Thread.sleep(20);
-                if (replica.api()
-                                .send("PUT", "/v1/records/defects/" + id, "{}".getBytes(UTF_8))
-                                .status()
-                        == 200) {
-                    saved.add(id);
-                }
-            } catch (IOException _) {
-                // It is down, and nothing was confirmed.
-            } catch (InterruptedException _) {
-                return;
-            }
-        }
-    }
-
-    private static void tideline(Object... arguments) throws Exception {
-        List<String> command = new ArrayList<>(List.of(ReplicaSpec.ownLauncher().toString()));
-        Stream.of(arguments).map(Object::toString).forEach(command::add);
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertEquals(0, process.waitFor(), output);
     }
 }
