@@ -21,9 +21,7 @@ Damage that turns its format into another number still does, since that is how a
 
 **A stalled stream can decay `LinkMeter.capacity` until a quoted wait is malformed.** The wait is now clamped.
 
-**A depot that is seeded from a fellow's backup lists itself as absent.** True, and mended with the account of [known gaps](known-gaps.md).
-
-**Any damage to `replica.properties` prevents a start.** True, and mended with [C2](bugs/C2-unreadable-log-sector-stops-depot.md).
+**In 2 random fleets on a branch, a replica said `current` without old writes of a depot's.** Those cannot be replayed. A search of 20,000 more found one such case, [W23](bugs/W23-current-between-two-parts-of-a-queued-backlog.md), which is mended. Whether they had the same cause is not known.
 
 ## Not settled yet
 
@@ -36,7 +34,6 @@ From 0b2edc2:
 
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 
-- In 2 random fleets of about 3,000, on an engineer's branch, a replica said `current` without old writes of a depot's, 2.5 s after that depot went into a tunnel. That did not show in 4,000 fresh seeds at a18a1d8.
 - After the history check's storm with a narrow `--uplink` (seed 304, at 897b68f), one depot stayed `catching-up` for 110 s although the data had converged.
 - Twice, a request that was under way when a damaged store was replaced got no answer (seeds 307 and 409).
 - `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.

@@ -233,8 +233,12 @@ public final class PeerAnnouncements {
         if (role == Role.DEPOT && deadlines.overdueWrite(nowMillis) instanceof Tag witness) {
             return new UpstreamLag(witness, 1);
         }
-        boolean isQueued = role == Role.DEPOT && heartbeat != null && queuedDueMillis(heardMillis) <= nowMillis;
-        return isQueued ? new UpstreamLag(UpstreamLag.UNNAMED, 1) : null;
+        return isQueued(heardMillis) ? new UpstreamLag(UpstreamLag.UNNAMED, 1) : null;
+    }
+
+    /** Whether the peer is a depot whose heartbeats are stuck behind data, so that it may hold more than anyone can name. */
+    public boolean isQueued(long heardMillis) {
+        return role == Role.DEPOT && heartbeat != null && queuedDueMillis(heardMillis) <= env.nowMillis();
     }
 
     /** A third depot's backlog that this replica is owed through the peer, with one more hop, which may be one too many. */

@@ -132,6 +132,14 @@ final class HeartbeatSender {
                 .forEach(backlog ->
                         owed.add(new Owed(null, new UpstreamLag(backlog.witness(), 1), List.of(backlog.depot()))));
         owed.sort(Comparator.comparingInt(each -> each.lag().hops()));
+        // Whoever comes to hold what those name still lacks what is queued. These go last, since few are told.
+        for (Owed named : List.copyOf(owed)) {
+            if (named.by() instanceof Session by
+                    && by.heard().isQueued(by.heardMillis())
+                    && !named.lag().witness().equals(UpstreamLag.UNNAMED)) {
+                owed.add(new Owed(by, new UpstreamLag(UpstreamLag.UNNAMED, 1), List.of()));
+            }
+        }
         return owed;
     }
 

@@ -2,6 +2,7 @@ package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
@@ -119,6 +121,36 @@ class BacklogTest extends StateScript {
         fleet.network().isolate(source);
 
         stay(CATCHING_UP, ofSeconds(8), train);
+        finish();
+    }
+
+    /** The maps that would name the later writes are stuck behind a large one, so the lag names only the first backlog. */
+    @RepeatedTest(SEEDS)
+    void holdingAllThatALagNamesIsNotEnoughWhileHeartbeatsAreQueued() {
+        List<Machine> depots = addChain(3);
+        Machine source = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-3");
+        fleet.converge();
+        Runnable exit = fleet.network().isolate(source);
+        fleet.runFor(ofSeconds(12));
+        byte[] noise = new byte[30_000];
+        fleet.random().nextBytes(noise);
+        save(
+                source,
+                Op.PUT,
+                Merge.KEEP,
+                "photo",
+                Field.of("jpeg", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        fleet.network().setRoute(source, depots.get(1), NetworkRoute.slow(1));
+        exit.run();
+        fleet.runFor(ofSeconds(5));
+        saveBacklog(source);
+        WriteSet all = fleet.clients().saved();
+
+        fleet.runUntil(() -> {
+            assertTrue(train.state() != CURRENT || train.shown().containsAll(all), fleet::toString);
+            return train.state() == CURRENT;
+        });
         finish();
     }
 

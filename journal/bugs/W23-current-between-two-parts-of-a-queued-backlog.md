@@ -1,0 +1,30 @@
+# W23. A train says `current` between two parts of a backlog whose maps are queued
+
+Status: mended
+
+Scripts: none
+
+## How it showed
+
+In random fleet 560006891 at 3e1448c, one of 20,000. A train, three links from a depot, said `current` for a moment without writes that that depot had shown 22 s before. Two earlier fleets had shown something like it, on a branch that is gone.
+
+## Cause
+
+A depot whose source's heartbeats are stuck behind a large message says so with a lag that names no write. But it said that only if it had no lag that does name one.
+The depot behind it dropped the lag once it held what was named, which was only the source's backlog at the handshake.
+
+## Mend
+
+Both lags are told (`HeartbeatSender`).
+
+## Test
+
+`BacklogTest.holdingAllThatALagNamesIsNotEnough…` failed on ten seeds of ten without the mend, and passes on twenty with it.
+
+## Attack
+
+None yet.
+
+## Cost
+
+A few bytes in such heartbeats.
