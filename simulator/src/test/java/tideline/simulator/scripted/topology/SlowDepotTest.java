@@ -57,7 +57,7 @@ class SlowDepotTest extends Script {
     void aDepotThatIsItselfSlowServesOneAtATime() {
         // Each message fills the socket, but only for a moment.
         trains.forEach(train -> fleet.network().setRoute(depot, train, new NetworkRoute(25, 1_000, 64)));
-        depot.slowDown(Lane.BULK, 3_000);
+        depot.slowDown(Lane.BULK, 2_000, 3_000);
         trains.forEach(Machine::start);
 
         fleet.runFor(ofSeconds(8));
