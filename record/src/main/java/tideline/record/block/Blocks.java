@@ -76,7 +76,12 @@ public final class Blocks {
         return repack(needed, missing, held::tickOf);
     }
 
-    /** Keeps the {@code wanted} writes that lie above their clock's held tick, decoding one block at a time. */
+    /** So many of a block's writes, from the first that is not held. It must have that many. */
+    public static List<Block> firstMissing(Block block, CausalContext held, long writes) {
+        return repack(List.of(block), writes, held::tickOf);
+    }
+
+    /** Keeps the first {@code wanted} writes that lie above their clock's held tick, decoding one block at a time. */
     private static List<Block> repack(List<Block> blocks, long wanted, LongUnaryOperator heldTickOf) {
         if (blocks.isEmpty() || (blocks.size() == 1 && blocks.getFirst().writeCount() == wanted)) {
             return List.copyOf(blocks);
@@ -92,7 +97,7 @@ public final class Blocks {
         for (Block block : blocks) {
             block.ranges().openings().forEach(opening -> openings.put(opening.id(), opening));
             DecodedBlock decoded = block.decoded();
-            for (int row = 0; row < decoded.size(); row++) {
+            for (int row = 0; row < decoded.size() && left > 0; row++) {
                 if (decoded.tick(row) > heldTickOf.applyAsLong(decoded.clock(row))) {
                     while (!builder.offer(decoded, row)) {
                         pack(builder.build(openingOf), packed);

@@ -35,19 +35,36 @@ record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, boolean bet
      */
     record Batch(LogRead read, ClockMap ownWrites, boolean wasTiny, boolean isPartial) {}
 
-    /** Packs what a read found, and adds it to what the peer holds. */
-    Batch pack(LogRead read, CausalContext held, Confirmations confirmations) {
+    /**
+     * Packs what a read found, and adds it to what the peer holds.
+     *
+     * @param mostBytes a first block that is far larger than this goes in parts of about this size
+     */
+    Batch pack(LogRead read, CausalContext held, Confirmations confirmations, int mostBytes) {
         if (!(read instanceof LogRead.Found(var stored, long next))) {
             return new Batch(read, ClockMap.EMPTY, false, false);
         }
-        int fitting = countFitting(stored, held);
-        List<Block> blocks = pack(stored.subList(0, fitting), held);
+        List<Block> part = partOfFirst(stored, held, mostBytes);
+        int fitting = part.isEmpty() ? countFitting(stored, held) : 0;
+        List<Block> blocks = part.isEmpty() ? pack(stored.subList(0, fitting), held) : part;
         blocks.forEach(block -> held.add(block.ranges()));
         return new Batch(
                 new LogRead.Found(blocks, next),
                 confirmations.ownPartOf(blocks),
                 ReadSize.areTiny(stored),
                 fitting < stored.size());
+    }
+
+    /** Empty unless the first block that the peer needs is to go in parts. */
+    private static List<Block> partOfFirst(List<Block> stored, CausalContext held, int mostBytes) {
+        for (Block block : stored) {
+            long missing = block.writeCount() - held.overlap(block.ranges());
+            if (missing > 0) {
+                long fitting = Math.max(1, (long) block.writeCount() * mostBytes / block.bytes().length);
+                return missing > 2 * fitting ? Blocks.firstMissing(block, held, fitting) : List.of();
+            }
+        }
+        return List.of();
     }
 
     /** A block that is cut must be packed again, and nothing but its decoded size bounds what comes of that. */

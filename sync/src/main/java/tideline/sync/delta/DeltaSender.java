@@ -279,14 +279,16 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private void read(long end, boolean backlog) {
         phase = Phase.READING;
         CausalContext held = peerWrites.lend();
-        Supplier<LogRead> stretch = stretchUpTo(end, held);
+        // A message that the peer has a part of must be made again as it was.
+        int mostBytes = peer.cutMessageEndAfter(position).isPresent() ? Integer.MAX_VALUE : mostMessageBytes();
+        Supplier<LogRead> stretch = stretchUpTo(end, held, mostBytes);
         boolean allowsEcho = followsBroadcast && broadcast.allowsEcho();
         BlockPacker packer =
                 new BlockPacker(env.lineage(), peer.name(), allowsEcho, env.isDepot() && !followsBroadcast);
         env.loop()
                 .offload(
                         backlog ? Lane.BULK : Lane.LIVE,
-                        () -> packer.pack(stretch.get(), held, confirmations),
+                        () -> packer.pack(stretch.get(), held, confirmations, mostBytes),
                         batch -> {
                             if (endReading()) {
                                 peerWrites.takeBack();
@@ -297,7 +299,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     }
 
     /** The broadcast's batches if it has this stretch, and otherwise a read of the log, for a lane to run. */
-    private Supplier<LogRead> stretchUpTo(long end, CausalContext held) {
+    private Supplier<LogRead> stretchUpTo(long end, CausalContext held, int mostBytes) {
         long from = position;
         OptionalLong cutEnd = peer.cutMessageEndAfter(from);
         long stop = Math.min(end, cutEnd.orElse(end));
@@ -305,7 +307,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             return () -> batches;
         }
         long limit = followsBroadcast ? Math.min(stop, broadcast.nextBatch(from)) : stop;
-        int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes();
+        int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes(mostBytes);
         return () -> env.log().readAroundDamage(from, limit, held, bytes);
     }
 

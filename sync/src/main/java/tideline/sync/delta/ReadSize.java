@@ -29,8 +29,8 @@ final class ReadSize {
         linkWasFull = filledLink;
     }
 
-    int nextBytes() {
-        return blocksAreTiny && linkWasFull ? mostBytes() : usualBytes;
+    int nextBytes(int mostMessageBytes) {
+        return (blocksAreTiny && linkWasFull ? SHRINKAGE : 1) * Math.min(usualBytes, mostMessageBytes);
     }
 
     int mostBytes() {

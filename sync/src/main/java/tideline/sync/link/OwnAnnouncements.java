@@ -78,6 +78,13 @@ public final class OwnAnnouncements {
         outbound.noteMapSent();
     }
 
+    /** A dialler's first map goes before it has seen the peer's, and a neighbour that believed it would give up its snapshot. */
+    void warnOfSnapshot() {
+        if (!map.needsSnapshot() && peerNeedsSnapshot()) {
+            sendMap(false);
+        }
+    }
+
     /** Whether the peer may take this replica's word for it that there is no more to restore. */
     public boolean isOwedNothing() {
         return !isRestoring.getAsBoolean() && !isUnsound;

@@ -147,6 +147,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             confirmations.keepOnly(link.name(), heldByPeer());
         }
         notePeerHolds(heard.announcement());
+        if (link.isNeighbour()) {
+            told.warnOfSnapshot();
+        }
     }
 
     public Link link() {

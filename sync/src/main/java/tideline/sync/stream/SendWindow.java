@@ -21,6 +21,7 @@ public final class SendWindow<T> {
     /** A small message takes several times its charge of the receiver's heap, for as long as its disk is full. */
     static final int MAX_MESSAGES = 4_096;
 
+    private static final int SMALL_MESSAGES = 4;
     private static final long PROMPT_MILLIS = 1_000;
     private static final long LONGEST_ROUND_TRIP_MILLIS = 3_000;
 
@@ -50,6 +51,16 @@ public final class SendWindow<T> {
                 ? 0
                 : unconfirmedBytes - unconfirmed.element().bytes();
         return open && behindOldest < limitBytes && unconfirmedBytes < MAX_BYTES && unconfirmed.size() < MAX_MESSAGES;
+    }
+
+    /** Falls back to the least, and grows from there as usual. */
+    void restart() {
+        limitBytes = minBytes;
+    }
+
+    /** The size of message with which little more than the limit is ever on the way. */
+    int smallMessageBytes() {
+        return (int) (limitBytes / SMALL_MESSAGES);
     }
 
     /** @param isBlocked whether more is waiting to be sent. If not, a second or two may be only a long round trip. */

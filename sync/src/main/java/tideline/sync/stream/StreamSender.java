@@ -74,6 +74,16 @@ public abstract class StreamSender<T> implements BacklogSender {
         return isReading() && window.isEmpty();
     }
 
+    @Override
+    public final void startSlowly() {
+        window.restart();
+    }
+
+    /** How large the next message should be at most. On a narrow link, a usual one can take many seconds. */
+    protected final int mostMessageBytes() {
+        return scheduler.mayBeStopped(this) ? window.smallMessageBytes() : Integer.MAX_VALUE;
+    }
+
     protected final boolean hasRoom() {
         return window.hasRoom() && peer.isWritable();
     }

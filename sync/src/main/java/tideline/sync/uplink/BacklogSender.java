@@ -23,6 +23,9 @@ public interface BacklogSender {
     /** Whether the peer has confirmed all that it was sent, and only this end's reading keeps it waiting. */
     boolean isLimitedBySource();
 
+    /** Forgets how much its link took before, since others share it now. */
+    void startSlowly();
+
     /** Sends more, if it may. */
     void pump();
 }

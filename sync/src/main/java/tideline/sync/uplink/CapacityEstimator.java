@@ -17,8 +17,17 @@ final class CapacityEstimator {
     /** How many transfers run, as a multiple of those that just fill the link. */
     private static final double GAIN = 1.4;
 
+    /** In transfers. Where one or two fill the link, the gain alone would leave no room for another to show that it is not full. */
+    private static final double LEAST_SURPLUS = 1;
+
     private static final double GROWING_GAIN = 2;
     private static final double PROBING_GAIN = 0.75;
+
+    /** Of the fastest transfer's rate. Times {@link #GAIN} it is over 1, or slow transfers could fill the places and not the link. */
+    private static final double WHOLE_SHARE = 0.8;
+
+    /** Of the fastest rate of the last few periods, so that slow transfers do not take the place of one that has just ended. */
+    private static final double LATELY_WHOLE_SHARE = 0.25;
 
     /** With a total below this share of the capacity, the link has room. */
     private static final double ROOMY_SHARE = 0.8;
@@ -45,7 +54,7 @@ final class CapacityEstimator {
      *
      * @param typical of the transfer that the average byte belonged to, so that slow ones count for little
      */
-    record Sample(double total, double typical) {
+    record Sample(double total, double typical, double fastest) {
         /** How many typical transfers the total comes to. */
         double load() {
             return total / typical;
@@ -53,7 +62,7 @@ final class CapacityEstimator {
     }
 
     private final Deque<Sample> recent = new ArrayDeque<>();
-    private Sample fullest = new Sample(0, 1);
+    private Sample fullest = new Sample(0, 1, 1);
     private double uncrowdedRate = 1;
     private int periodsUntilProbe = PERIODS_BETWEEN_PROBES;
 
@@ -79,7 +88,7 @@ final class CapacityEstimator {
             uncrowdedRate = Math.max(sample.typical(), before.typical());
             uncrowdedLoad = sample.load();
             periodsUntilProbe = PERIODS_BETWEEN_PROBES;
-        } else if (hasFewer && !hasRoom && sample.typical() > NOISE * uncrowdedRate) {
+        } else if (hasFewer && !hasRoom && !growing && sample.typical() > NOISE * uncrowdedRate) {
             // Fewer transfers still fill the link, so fewer yet may be faster yet.
             periodsUntilProbe = 0;
         } else if (isProbeOver(sample)) {
@@ -109,9 +118,25 @@ final class CapacityEstimator {
     }
 
     /** How many whole transfers should run. */
-    int transfers() {
+    double transfers() {
         double gain = growing ? GROWING_GAIN : GAIN;
-        return Math.max(1, (int) (isProbing() ? PROBING_GAIN * filling() : Math.ceil(gain * filling())));
+        return isProbing()
+                ? Math.max(1, (int) (PROBING_GAIN * filling()))
+                : Math.max(gain * filling(), filling() + LEAST_SURPLUS);
+    }
+
+    /**
+     * The rate from which a transfer counts as a whole one. Any that is slower has a limit of its own, and counts by the
+     * share of this that it takes. So while the fastest is not slowed, there is always room for another.
+     */
+    double wholeRate() {
+        double lately = recent.stream().mapToDouble(Sample::fastest).max().orElse(1);
+        return Math.max(WHOLE_SHARE * last().fastest(), LATELY_WHOLE_SHARE * lately);
+    }
+
+    /** How many run on a full link, by the gain alone. */
+    double usualTransfers() {
+        return GAIN * filling();
     }
 
     /** How many transfers just fill the link. */

@@ -12,9 +12,6 @@ final class LinkMeter {
     /** So many urgent streams may be filling the link among themselves, which nothing can be stopped to find out. */
     private static final int URGENT_CROWD = 4;
 
-    /** While such a crowd carries most of the bytes, a few backlogs run beside it, or one for so many of its streams. */
-    private static final int URGENT_TO_A_BACKLOG = 6;
-
     /** TCP shares a full link unevenly, but one that gets this many times less than its share has a limit of its own. */
     private static final double FAR_BELOW = 4;
 
@@ -133,11 +130,23 @@ final class LinkMeter {
     }
 
     /** How many whole transfers should run beside the urgent streams. */
-    int room() {
-        boolean urgentFillsLink = urgentStreams >= URGENT_CROWD && urgentBytesPerSecond > backlogs.capacity();
-        return urgentFillsLink
-                ? Math.min(backlogs.transfers(), Math.max(URGENT_CROWD, urgentStreams / URGENT_TO_A_BACKLOG))
-                : Math.max(backlogs.transfers(), roomForBusyPeers);
+    double room() {
+        return Math.max(backlogs.transfers(), roomForBusyPeers);
+    }
+
+    /** Whether a probe is on, and enough is left to send for what it finds to be of use. */
+    boolean isProbeWorthwhile(double bytesLeft) {
+        return backlogs.isProbing() && millisToCarry(bytesLeft) > DOUBT_MILLIS;
+    }
+
+    /** Once all that is left comes to less than this, a backlog that still waited would end alone, on a half idle link. */
+    double lastCallBytes(ScheduledBacklog backlog) {
+        return backlogs.usualTransfers() * backlog.sender.bytesLeft();
+    }
+
+    /** The share of a whole transfer that a backlog fills: little if its link is slow, or its peer has stalled. */
+    double weightOf(ScheduledBacklog backlog) {
+        return Math.min(1, backlog.demand() / backlogs.wholeRate());
     }
 
     /**
@@ -205,8 +214,10 @@ final class LinkMeter {
     private void estimateFrom(List<ScheduledBacklog> measured) {
         double total = 0;
         double squares = 0;
+        double fastest = 0;
         for (ScheduledBacklog backlog : measured) {
             total += backlog.bytesPerSecond();
+            fastest = Math.max(fastest, backlog.bytesPerSecond());
             squares += backlog.bytesPerSecond() * backlog.bytesPerSecond();
         }
         List<ScheduledBacklog> steady =
@@ -218,8 +229,10 @@ final class LinkMeter {
         roomForBusyPeers = isWorthMore && BUSY_ONE_IN * busy >= steady.size() ? Math.ceilDiv(3 * steady.size(), 2) : 0;
         // While the depot cannot read fast enough, the little that arrives says nothing about its link.
         if (total > 0 && !steady.stream().allMatch(ScheduledBacklog::isLimitedBySource)) {
-            backlogs.add(new CapacityEstimator.Sample(total, squares / total), periodStartMillis < handoverUntilMillis);
+            backlogs.add(
+                    new CapacityEstimator.Sample(total, squares / total, fastest),
+                    periodStartMillis < handoverUntilMillis);
         }
-        measured.forEach(backlog -> backlog.weighAgainst(backlogs.uncrowdedRate()));
+        measured.forEach(backlog -> backlog.reviseDemand(backlogs.wholeRate()));
     }
 }

@@ -9,11 +9,8 @@ final class ScheduledBacklog {
     /** Once it is this old it ranks as if it were half its size, and as a third when it is twice as old. */
     private static final double AGEING_MILLIS = 10_000;
 
-    /** With this share of the best rate it counts as a whole transfer, since a crowded link holds it down that far. */
-    private static final double WHOLE_FROM = 0.25;
-
     /** From one period to the next, at least, so that a moment's stall does not let others in. */
-    private static final double WEIGHT_KEPT = 0.6;
+    private static final double DEMAND_KEPT = 0.6;
 
     /** Long enough for a peer's measure of its link to rise to a new rate. */
     private static final long REMEASURING_MILLIS = 5_000;
@@ -36,10 +33,12 @@ final class ScheduledBacklog {
     private long countedMillis;
     private double bytesPerSecond;
 
-    /** In the last period that it ran throughout. Until there is one, it may be as fast as any. */
-    private double steadyBytesPerSecond = Double.POSITIVE_INFINITY;
+    /** What it got in both of the last two periods, so no burst from a buffer. */
+    private double provenBytesPerSecond;
 
-    private double weight = 1;
+    /** The rate that it would take if it ran. Until it has run for a whole period, it may be as fast as any. */
+    private double demand = Double.POSITIVE_INFINITY;
+
     private long millisUntilRemeasured;
 
     /** From 1, or 0 while it is running. */
@@ -62,8 +61,7 @@ final class ScheduledBacklog {
     /** The same peer's next stream, which keeps its age, and is probably no faster. */
     ScheduledBacklog continuedBy(BacklogSender next) {
         ScheduledBacklog continued = new ScheduledBacklog(next, sinceMillis, trial);
-        continued.weight = weight;
-        continued.steadyBytesPerSecond = steadyBytesPerSecond;
+        continued.demand = demand;
         return continued;
     }
 
@@ -124,9 +122,10 @@ final class ScheduledBacklog {
         // A slow link brings only a few lumps of bytes in a period. Timed from lump to lump, a steady rate reads
         // steady.
         boolean isSteady = ranWholePeriod && Math.abs(betweenReports - periodMillis) < MOST_SKEW * periodMillis;
+        double before = bytesPerSecond;
         bytesPerSecond = bytes * 1000.0 / (isSteady ? betweenReports : periodMillis);
+        provenBytesPerSecond = Math.min(before, bytesPerSecond);
         if (ranWholePeriod) {
-            steadyBytesPerSecond = bytesPerSecond;
             millisUntilRemeasured -= periodMillis;
         }
     }
@@ -159,21 +158,20 @@ final class ScheduledBacklog {
         return bytesPerSecond;
     }
 
-    /** The share of a whole transfer that it fills: little if its link is slow, or its peer has stalled. */
-    double weight() {
-        return weight;
+    double provenBytesPerSecond() {
+        return provenBytesPerSecond;
     }
 
-    /** One that is stopped is judged by its last whole period, since the best rate may have been unknown then. */
-    void weighAgainst(double bestBytesPerSecond) {
-        double least = wasHeldBack || sender.isReading() ? weight : WEIGHT_KEPT * weight;
-        weight = Math.clamp(steadyBytesPerSecond / Math.max(1, WHOLE_FROM * bestBytesPerSecond), least, 1);
+    double demand() {
+        return demand;
     }
 
-    /** How much of the link's time it will take before there is room for one behind it, in bytes. */
-    double bytesInTheWay() {
-        // Several run at once, and the first to finish makes room. By then the others are about half done.
-        return weight * sender.bytesLeft() * (running && !isUrgent() ? 0.5 : 1);
+    /** A period in which this end kept it waiting says nothing of how slow its own link is. */
+    void reviseDemand(double wholeRate) {
+        if (ranWholePeriod) {
+            boolean wasKeptWaiting = wasHeldBack || wasLimitedBySource || sender.isReading();
+            demand = Math.max(bytesPerSecond, wasKeptWaiting ? demand : DEMAND_KEPT * Math.min(demand, wholeRate));
+        }
     }
 
     ReplicaStatus.Backlog describe() {

@@ -1,7 +1,9 @@
 package tideline.sync.uplink;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,12 @@ public final class UplinkScheduler {
     /** A peer that is back within this time has kept its age, so that one whose link keeps breaking gets its turn. */
     private static final long AGE_KEPT_MILLIS = 30_000;
 
+    /** A backlog that takes less than this share of a whole one runs whatever its rank, since stopping it frees nothing. */
+    private static final double SLIGHT_WEIGHT = 0.15;
+
+    /** One more runs while there is room for this much of it. */
+    private static final double LEAST_ROOM = 0.5;
+
     private record Interrupted(ScheduledBacklog backlog, long leftMillis) {}
 
     private final Environment env;
@@ -64,6 +72,7 @@ public final class UplinkScheduler {
             return true;
         }
         ScheduledBacklog backlog = bySender.get(sender);
+        boolean isNew = backlog == null;
         if (backlog == null) {
             Interrupted earlier = interrupted.remove(sender.peer().name());
             backlog = earlier == null
@@ -75,11 +84,22 @@ public final class UplinkScheduler {
             more.add(backlog);
             choose(more);
         }
+        if ((isNew || !backlog.isRunning()) && mayBeStopped(sender)) {
+            sender.startSlowly();
+        }
         if (backlog.isRunning() && !hasTokens()) {
             backlog.noteHeldBack();
             return false;
         }
         return backlog.isRunning() && reads.take(sender);
+    }
+
+    /**
+     * Whether the sender may be stopped at any moment. What it has left on the way by then holds up the confirmations of
+     * its peer's own writes, and hides from a probe that it has stopped.
+     */
+    public boolean mayBeStopped(BacklogSender sender) {
+        return ranked.size() > 1 && bySender.get(sender) instanceof ScheduledBacklog backlog && !backlog.isUrgent();
     }
 
     /** A sender has finished reading a message. */
@@ -117,17 +137,8 @@ public final class UplinkScheduler {
         reviewTrials(nowMillis);
         choose(ranked);
         reads.wake();
-        int waiting = 0;
-        double bytesAhead = 0;
-        for (ScheduledBacklog backlog : ranked) {
-            backlog.beginPeriod();
-            if (backlog.isRunning()) {
-                backlog.setPlace(0, 0);
-            } else {
-                backlog.setPlace(++waiting, link.millisToCarry(bytesAhead));
-            }
-            bytesAhead += backlog.bytesInTheWay();
-        }
+        ranked.forEach(ScheduledBacklog::beginPeriod);
+        tellPlaces();
         // One at a time, so that each hears of the other depots' queues as the last one's move has left them.
         ranked.reversed().stream()
                 .filter(backlog -> backlog.startsInMillis() > Queued.LEAST_GAIN_MILLIS)
@@ -140,7 +151,8 @@ public final class UplinkScheduler {
         boolean hasQueue = !ranked.stream().allMatch(ScheduledBacklog::isRunning);
         return link.millisToCarry(ranked.stream()
                 .filter(backlog -> hasQueue || backlog.isUrgent())
-                .mapToDouble(ScheduledBacklog::bytesInTheWay)
+                // Several run at once, and the first to finish makes room. By then the others are about half done.
+                .mapToDouble(backlog -> bytesInTheWay(backlog) * (backlog.isRunning() && !backlog.isUrgent() ? 0.5 : 1))
                 .sum());
     }
 
@@ -158,7 +170,10 @@ public final class UplinkScheduler {
         if ((hasBeenLive && own.isEmpty()) || !own.stream().allMatch(ScheduledBacklog::hasFreshRate)) {
             return OptionalDouble.empty();
         }
-        return OptionalDouble.of(link.ownRate(peer.name(), measured, hasBeenLive));
+        // The peer's measure reaches some seconds back, perhaps to a crowd that has just gone.
+        double delivered =
+                own.stream().mapToDouble(ScheduledBacklog::provenBytesPerSecond).sum();
+        return OptionalDouble.of(Math.max(delivered, link.ownRate(peer.name(), measured, hasBeenLive)));
     }
 
     public ReplicaStatus.Uplink describe() {
@@ -180,8 +195,14 @@ public final class UplinkScheduler {
                 .map(Map.Entry::getValue)
                 .toList();
         double room = link.room();
+        double bytesLeft = ranked.stream().mapToDouble(this::bytesInTheWay).sum();
+        boolean callsLast = !link.isProbeWorthwhile(bytesLeft);
         for (ScheduledBacklog backlog : ranked) {
-            boolean isChosen = backlog.weight() / 2 < room || backlog.isUrgent();
+            double weight = link.weightOf(backlog);
+            boolean isChosen = backlog.isUrgent()
+                    || LEAST_ROOM * weight < room
+                    || weight < SLIGHT_WEIGHT
+                    || (callsLast && bytesLeft < link.lastCallBytes(backlog));
             if (isChosen) {
                 backlog.trial.noteChosen(nowMillis);
             }
@@ -190,8 +211,37 @@ public final class UplinkScheduler {
                 env.changed();
             }
             backlog.run(runs);
-            room -= backlog.isUrgent() ? 0 : backlog.weight();
+            room -= backlog.isUrgent() ? 0 : weight;
         }
+    }
+
+    private void tellPlaces() {
+        double bytesLeft = ranked.stream().mapToDouble(this::bytesInTheWay).sum();
+        double bytesAhead = 0;
+        // When a backlog starts, as many as run now will be running beside it, and will be about half done.
+        Deque<Double> beside = new ArrayDeque<>();
+        double bytesBeside = 0;
+        int waiting = 0;
+        for (ScheduledBacklog backlog : ranked) {
+            double own = bytesInTheWay(backlog);
+            if (backlog.isRunning()) {
+                backlog.setPlace(0, 0);
+            } else {
+                double first = Math.min(bytesAhead - bytesBeside / 2, bytesLeft - link.lastCallBytes(backlog));
+                backlog.setPlace(++waiting, link.millisToCarry(Math.max(0, first)));
+                bytesBeside -= beside.isEmpty() ? 0 : beside.remove();
+            }
+            bytesAhead += own;
+            if (!backlog.isUrgent()) {
+                beside.add(own);
+                bytesBeside += own;
+            }
+        }
+    }
+
+    /** How much of the link's time a backlog will take from the others, in bytes. */
+    private double bytesInTheWay(ScheduledBacklog backlog) {
+        return link.weightOf(backlog) * backlog.sender.bytesLeft();
     }
 
     private void reviewTrials(long nowMillis) {

@@ -20,10 +20,12 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.model.SyncTuning;
+import tideline.sync.wire.Message;
 
 /** Trains that stand together fetch each write once, whatever becomes of the one that fetches. */
 class FetcherTest extends Yard {
@@ -183,6 +185,35 @@ class FetcherTest extends Yard {
         finish();
 
         assertEquals(2, depot.status().sent().snapshots());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainKeepsItsSnapshotWhenItIsDialledByANeighbourWhoseLogIsTooShort() {
+        depot = fleet.addDepot("depot-1");
+        fleet.scrap(fleet.addTrain("scrapped", "depot-1"));
+        fleet.neighbours(List.of("train-2"));
+        Machine fetcher = fleet.addTrain("train-1", "depot-1");
+        fleet.neighbours(List.of("scrapped"));
+        Machine returning = fleet.addTrain("train-2", "depot-1");
+        fleet.converge();
+        keepWriting(depot);
+        Runnable meet = fleet.network().separate(fetcher, returning);
+        fleet.network().setRoute(depot, returning, NetworkRoute.slow(1));
+        keepInTunnel(BEYOND_RETENTION, returning);
+        runUntilReceived(returning, 1, Message.Chunk.class::isInstance);
+        List<ReplicaEvent> moves = new ArrayList<>();
+        fleet.listen((_, event) -> {
+            if (event instanceof ReplicaEvent.Following) {
+                moves.add(event);
+            }
+        });
+
+        meet.run();
+        runUntilReceived(returning, 1, Message.TreePlace.class::isInstance);
+        fleet.runFor(ofMillis(100));
+
+        assertEquals(List.of(), moves);
+        finish();
     }
 
     @RepeatedTest(SEEDS)

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.topology;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,6 +21,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.SyncTuning;
 
 /** A peer on a good link is served within seconds, whatever the other peers' links do. */
 class WeakLinksTest extends Script {
@@ -34,6 +36,55 @@ class WeakLinksTest extends Script {
     @RepeatedTest(1)
     void norBehindVeryMany() {
         requireServedBeside(0, 135);
+    }
+
+    /** With a few of them running, the slower would seem to have been slowed by the faster. Alone it takes 6 s. */
+    @RepeatedTest(SEEDS)
+    void norBehindWeakOnesOfDifferentRates() {
+        fleet.catchUp(CatchUpMode.EXACT);
+        Storm storm = new Storm(fleet, Storm.TUNING);
+        List<Machine> weak = storm.addTrains(20, "depot-1");
+        List<Machine> healthy = storm.addTrains(1, "depot-1");
+        fleet.converge();
+        storm.leave(weak);
+        storm.leave(healthy);
+        weak.forEach(train -> fleet.network().setRoute(fleet.at("depot-1"), train, new NetworkRoute(10, 7, 1_200)));
+        fleet.network().setRoute(fleet.at("depot-1"), weak.getFirst(), new NetworkRoute(10, 20, 1_200));
+        storm.miss(10);
+        storm.bringBack(weak, 1_000);
+        fleet.runFor(ofSeconds(5));
+
+        storm.bringBack(healthy, 0);
+
+        WriteSet saved = fleet.clients().saved();
+        assertTrue(
+                fleet.timeline().runUntil(() -> healthy.getFirst().shown().containsAll(saved), 15_000),
+                fleet::toString);
+    }
+
+    /** A usual message would take a third of this link seven seconds. */
+    @RepeatedTest(SEEDS)
+    void aTrialDoesNotHoldUpTheConfirmationsOfAWaitingTrainsWrites() {
+        Storm storm = new Storm(fleet, new SyncTuning(2, 60_000, 15_000, 0, 8, 4, 45_000, 0));
+        List<Machine> trains = storm.addTrains(6, "depot-1");
+        fleet.converge();
+        storm.leave(trains);
+        storm.miss(15);
+        storm.cap("depot-1", 25);
+        storm.bringBack(trains, 1_000);
+        fleet.runFor(ofSeconds(3));
+        Machine last = fleet.at(
+                fleet.at("depot-1").status().uplink().backlogs().getLast().peer());
+        int held = last.held().size();
+
+        int saves = 0;
+        for (long endMillis = fleet.nowMillis() + 20_000; fleet.nowMillis() < endMillis; saves++) {
+            save(last, 1);
+            assertTrue(fleet.timeline().runUntil(() -> last.status().unsentWrites() == 0, 5_000), fleet::toString);
+            fleet.runFor(ofMillis(200));
+        }
+
+        assertTrue(last.held().size() > held + saves, "it has had no trial");
     }
 
     @RepeatedTest(SEEDS)
