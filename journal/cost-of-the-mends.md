@@ -33,7 +33,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | While some stamp is far ahead, a `latest` write to a damaged record gets 503. | W13 |
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
-| A long queue at a full link moves towards equal shares. | C3, C35 |
+| A long queue at a full link moves towards equal shares. Beside a crowd of lagging live streams, backlogs take up to twice as much of it as before. | C3, C35 |
 | A replica that gives up a damaged store while one of two depots is down gives 503 until that depot is back. | W2 |
 | The store has 573 MB of the default heap, where it had 819. The lineage stays in memory. | C1, W1 |
 

@@ -188,3 +188,27 @@ and the share of that moment became the uncrowded rate. It now cannot fall while
 | after (`321bf56`) | 50 / 51 / 49 / 53 / 50 / 50 | 6 |
 
 In three of the runs before, the last train took only 55 to 58 s, where all the others took about 80. We did not find out why, and the check, which compares the third train with the last, failed those too.
+
+## Faults that only other seeds showed
+
+At 85565ec five cases of `DepotLinkTest` and `SlowDepotTest` failed on 1 to 7 seeds of 48, so any change to `sync` could turn the suite red. Each was traced, period by period.
+
+| the fault | the mend |
+|---|---|
+| One fast train and a few slow ones filled all the places, and a third of the link, for 15 s. A slow one was weighed against a quarter of the best rate, so it counted four times too much. | It is weighed against the fastest that runs. Its rate is kept, and not its weight, so a fast newcomer changes all the weights at once. |
+| Slow trains at the edge of the room were stopped and started, and so never ran for the five seconds after which they may be compacted. | One that weighs less than 0.15 always runs. |
+| The last train or two started when all the others were ending, and ran alone. | A backlog starts once it is more than its share of all that is left. |
+| The wait that was quoted to the last train was 4 s too long, with 6 allowed. | It allows for those that will run beside it, and not for those that run now. |
+| A train was compacted for a share that it had had two seconds before. | Its own link is taken to carry at least what it has just been delivered. |
+| A slow depot took the moment in which a message was on its way for a stall of the peer's. | A period counts as the depot's fault if either end of it does. |
+
+The special limit on backlogs beside a crowd of lagging streams, which had caused C3, is gone. The estimate alone now lets about 0.4 of a backlog run for each such stream, by calculation, where the limit allowed a sixth.
+
+| simulated seconds, median and worst | before | after |
+|---|---|---|
+| the last of twenty equal trains (48 and 100 seeds; the limit is 40) | 38.7, 40.4 | 38.6, 39.5 |
+| their mean (25) | 23.9, 24.6 | 24.1, 24.8 |
+| the last fast train, beside five slow ones (48 and 30 seeds; 34) | 32.2, 42.6 | 31.5, 32.8 |
+| a healthy train that needs 6 s, among 3 to 35 weak ones of mixed and fading rates (60 and 40 seeds) | 11.1, 36.1 | 6.3, 11.4 |
+
+The last two rows were measured a few small changes before the end. The trial turns stay, since they are what does not depend on any estimate.

@@ -23,6 +23,9 @@ Damage that turns its format into another number still does, since that is how a
 
 **In 2 random fleets on a branch, a replica said `current` without old writes of a depot's.** Those cannot be replayed. A search of 20,000 more found one such case, [W23](bugs/W23-current-between-two-parts-of-a-queued-backlog.md), which is mended. Whether they had the same cause is not known.
 
+**`SlowDepotTest`, `DepotLinkTest` and `FetcherTest` fail on other seeds.** They showed [faults of the scheduler](depot-link.md#faults-that-only-other-seeds-showed), and a train that gave up its snapshot to follow a neighbour
+whose log was too short, because a dialler's first map cannot say so (`FetcherTest.aTrainKeepsItsSnapshot…`). All are mended. `SlowDepotTest`'s depot was also, by chance, not always slow.
+
 ## Not settled yet
 
 From 0b2edc2:
@@ -37,6 +40,3 @@ Seen while the mends were being made. A seed replays only on the build that it r
 - After the history check's storm with a narrow `--uplink` (seed 304, at 897b68f), one depot stayed `catching-up` for 110 s although the data had converged.
 - Twice, a request that was under way when a damaged store was replaced got no answer (seeds 307 and 409).
 - `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.
-
-Tests that have failed on seeds other than their own, so that a change to `sync` can turn them red: `SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime`, three of `DepotLinkTest`'s bounds on time, and,
-once in 80 to 160 seeds, two cases of `FetcherTest`. In the first two it is the scheduler that misses the bound, so they are left as they are.
