@@ -216,7 +216,6 @@ public final class UplinkScheduler {
     }
 
     private void tellPlaces() {
-        double bytesLeft = ranked.stream().mapToDouble(this::bytesInTheWay).sum();
         double bytesAhead = 0;
         // When a backlog starts, as many as run now will be running beside it, and will be about half done.
         Deque<Double> beside = new ArrayDeque<>();
@@ -227,8 +226,7 @@ public final class UplinkScheduler {
             if (backlog.isRunning()) {
                 backlog.setPlace(0, 0);
             } else {
-                double first = Math.min(bytesAhead - bytesBeside / 2, bytesLeft - link.lastCallBytes(backlog));
-                backlog.setPlace(++waiting, link.millisToCarry(Math.max(0, first)));
+                backlog.setPlace(++waiting, link.millisToCarry(Math.max(0, bytesAhead - bytesBeside / 2)));
                 bytesBeside -= beside.isEmpty() ? 0 : beside.remove();
             }
             bytesAhead += own;
