@@ -12,6 +12,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import tideline.base.budget.HeapShare;
+import tideline.base.budget.Thresholds;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -22,6 +23,7 @@ import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
@@ -36,6 +38,7 @@ import tideline.store.memtable.MemtableBudget;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.memtable.ParallelBlockSorter;
 import tideline.store.memtable.ReclaimProgress;
+import tideline.store.memtable.StoreDraft;
 import tideline.store.memtable.StoreView;
 import tideline.store.rocks.RocksDatabase;
 import tideline.store.rocks.StagedFiles;
@@ -62,6 +65,9 @@ import tideline.store.work.WorkerPool;
  * it is folded into a sorted run on the heap, where readers see it at once, and later ingested as part of a file.
  */
 public final class RocksStore implements Store {
+    /** Up to a second of reading. */
+    private static final int COMMIT_WORK_BYTES = Thresholds.of(32 << 20, 1_500);
+
     private final Lineage lineage;
     private final MemtableBudget budget;
     private final StoreHost host;
@@ -77,6 +83,7 @@ public final class RocksStore implements Store {
     private final Path preparedFolder;
     private final Queue<SnapshotScanner> scanners = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SnapshotStager installer;
+    private volatile @Nullable Draft draft;
     private volatile @Nullable PreparationTask preparation;
 
     public RocksStore(Path folder, Lineage lineage, MemtableBudget budget) {
@@ -90,7 +97,7 @@ public final class RocksStore implements Store {
         this.preparedFolder = folder.resolve("prepared");
         this.workers = host.workers("store", budget.foldThreads());
         this.hot = new HotRecordCache(budget.cacheBytes() / 3);
-        this.liveValueCache = new LiveValueCache(lineage, budget.cacheBytes() * 2 / 3);
+        this.liveValueCache = new LiveValueCache(lineage, budget.cacheBytes() * 2 / 3, COMMIT_WORK_BYTES);
         this.parallelBlockSorter = new ParallelBlockSorter(workers, budget.backlogBytes() * 2 / 3);
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.memtables = new MemtableSet(
@@ -138,10 +145,20 @@ public final class RocksStore implements Store {
 
     @Override
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
-        // Here and not in applyLocal, since a write can still be refused before it is logged.
-        memtables.flushWhileAbove(2 * budget.backlogBytes());
+        makeRoomForLocalWrites();
         try (StoreView view = openView()) {
             return liveValueCache.prepare(view, choose.apply(view), writer, first, now);
+        }
+    }
+
+    @Override
+    public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
+        var target = new StoreDraft.Target(
+                lineage, memtables, liveValueCache, this::openView, this::makeRoomForLocalWrites, this::applyLocal);
+        try (StoreView view = openView()) {
+            var made = new StoreDraft(target, view, choose.apply(view), writer, clock);
+            draft = made;
+            return made;
         }
     }
 
@@ -332,6 +349,9 @@ public final class RocksStore implements Store {
     @Override
     public void close() {
         scanners.forEach(SnapshotScanner::close);
+        if (draft instanceof Draft unfinished) {
+            unfinished.close();
+        }
         if (installer instanceof SnapshotStager staging) {
             staging.close();
         }
@@ -344,6 +364,11 @@ public final class RocksStore implements Store {
         deletionCompactor.close();
         memtables.close();
         workers.close();
+    }
+
+    /** Not in applyLocal, since a write can be refused only before it is logged. */
+    private void makeRoomForLocalWrites() {
+        memtables.flushWhileAbove(2 * budget.backlogBytes());
     }
 
     private boolean coversReclaimed(ClockMap base) {

@@ -35,6 +35,7 @@ import tideline.record.large.StreamedReduction;
 import tideline.record.merge.ImpliedTombstones;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.StampChooser;
+import tideline.record.origin.WriteDraft;
 import tideline.record.origin.WritePreparer;
 
 /** The merge rules alone against the model. With no disk, it can afford far more histories than {@link StoreModelTest}. */
@@ -53,6 +54,11 @@ class MergeModelTest {
     @Property(tries = 1_000, shrinking = ShrinkingMode.OFF)
     void soTheyDoWhenReplicasReclaimTombstonesAtAnyTime(@ForAll Random random) {
         new History(random, random.nextInt(4) == 0).reclaiming().run();
+    }
+
+    @Property(tries = 700, shrinking = ShrinkingMode.OFF)
+    void soTheyDoWhenWritesAreDraftedInSharesWhileOthersArrive(@ForAll Random random) {
+        new History(random, random.nextInt(6) == 0).drafting().run();
     }
 
     @Example
@@ -93,6 +99,10 @@ class MergeModelTest {
         private final Model model = new Model();
         private final Lineage lineage = new Lineage();
         private boolean reclaims;
+        private boolean drafts;
+
+        /** The copies of an edit but its last. The model knows only what they do together. */
+        private final Set<Tag> unfinished = new HashSet<>();
 
         History(Random random, boolean isLarge) {
             this.isLarge = isLarge;
@@ -101,6 +111,11 @@ class MergeModelTest {
 
         History reclaiming() {
             reclaims = true;
+            return this;
+        }
+
+        History drafting() {
+            drafts = true;
             return this;
         }
 
@@ -117,7 +132,13 @@ class MergeModelTest {
                     case 3 -> replica.takeSnapshot(peer);
                     case 10 -> replica.takeSnapshot(peer);
                     case 11, 12 -> replica.reclaim();
-                    default -> replica.write();
+                    default -> {
+                        if (drafts) {
+                            replica.draftBeside(peer);
+                        } else {
+                            replica.write();
+                        }
+                    }
                 }
                 for (Key key : RandomEdits.KEYS) {
                     assertEquals(
@@ -151,7 +172,7 @@ class MergeModelTest {
                 List<Edit> edits = Stream.generate(() -> RandomEdits.next(random, key -> model.read(key, held)))
                         .limit(random.nextInt(1, 4))
                         .toList();
-                long highestStamp = log.stream().mapToLong(Write::stamp).max().orElse(0);
+                long highestStamp = highestStamp();
                 List<Write> writes = random.nextBoolean()
                         ? new WritePreparer(lineage, name, this::stored)
                                 .prepare(edits, next, highestStamp, random.nextInt(20))
@@ -168,6 +189,46 @@ class MergeModelTest {
                 }
             }
 
+            void draftBeside(Replica peer) {
+                List<Edit> edits = Stream.generate(() -> RandomEdits.next(random, key -> model.read(key, held)))
+                        .limit(random.nextInt(1, 5))
+                        .toList();
+                var draft = new WriteDraft(
+                        edits,
+                        next.clock(),
+                        highestStamp(),
+                        random.nextInt(300),
+                        entries -> EntrySource.of(entries, 0, entries.length),
+                        records -> records.forEach(record -> {
+                            if (random.nextBoolean()) {
+                                record.takeInto(stored(record.key()), lineage, name);
+                            } else {
+                                record.takeInParts(stored(record.key()), lineage, name, random.nextInt(3));
+                            }
+                        }));
+                Set<Tag> seen = new HashSet<>(held);
+                takeDelta(peer);
+
+                List<Edit> copies = draft.copies();
+                List<Write> writes = new ArrayList<>();
+                long[] stamps = new StampChooser().outrankingAll(copies.size(), highestStamp(), random.nextInt(20));
+                List<Tag> tags = draft.write(next.tick(), stamps, writes::add);
+                next = new Tag(next.clock(), next.tick() + writes.size());
+                for (int i = 0; i < writes.size(); i++) {
+                    Write write = writes.get(i);
+                    model.record(copies.get(i), name, write.tag(), write.stamp(), seen);
+                    seen.add(write.tag());
+                    apply(write);
+                    if (!tags.contains(write.tag())) {
+                        unfinished.add(write.tag());
+                    }
+                }
+            }
+
+            private long highestStamp() {
+                return log.stream().mapToLong(Write::stamp).max().orElse(0);
+            }
+
             /** As for a commit of very many fields, but with a part for every field or two. */
             private List<Write> prepareInParts(List<Edit> edits, long highestStamp) {
                 return WritePreparer.prepare(
@@ -179,7 +240,16 @@ class MergeModelTest {
             }
 
             void takeDelta(Replica source) {
-                missingFrom(source).stream().limit(random.nextInt(20)).forEach(this::apply);
+                int left = random.nextInt(20);
+                for (Write write : missingFrom(source)) {
+                    if (left <= 0
+                            && !unfinished.contains(
+                                    new Tag(write.tag().clock(), write.tag().tick() - 1))) {
+                        return;
+                    }
+                    apply(write);
+                    left--;
+                }
             }
 
             void takeSnapshot(Replica source) {

@@ -16,6 +16,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
+import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -26,11 +27,13 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
+import tideline.store.api.Draft;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
 import tideline.store.api.Store;
+import tideline.store.api.TooHeavyException;
 import tideline.store.api.View;
 import tideline.store.memtable.MemtableBudget;
 
@@ -108,14 +111,41 @@ public final class TestReplica implements AutoCloseable {
     }
 
     public List<Write> write(List<Edit> edits, long wallMillis) {
-        List<Write> writes =
-                FittedWrites.of(store.prepare(edits, name, next, wallMillis)).writes();
+        try {
+            return show(FittedWrites.of(store.prepare(edits, name, next, wallMillis))
+                    .writes());
+        } catch (TooHeavyException _) {
+            try (Draft draft = store.draft(_ -> edits, name, next.clock())) {
+                return finish(draft, wallMillis);
+            }
+        }
+    }
+
+    private List<Write> finish(Draft draft, long wallMillis) {
+        openClock();
+        List<Write> writes = draft.finish(next, new WallTime(wallMillis, false)).blocks().stream()
+                .flatMap(block -> block.writes().stream())
+                .toList();
+        note(writes);
+        draft.show();
+        return writes;
+    }
+
+    private void openClock() {
         if (next.tick() == 1) {
             lineage.add(new Clock(
                     next.clock(), name, store.applied().writtenBy(name, lineage).heads()));
         }
+    }
+
+    private void note(List<Write> writes) {
         next = new Tag(next.clock(), next.tick() + writes.size());
         log.addAll(writes);
+    }
+
+    private List<Write> show(List<Write> writes) {
+        openClock();
+        note(writes);
         store.applyLocal(
                 writes, List.of(TickRanges.of(writes.stream().map(Write::tag).toList(), lineage::require)));
         return writes;

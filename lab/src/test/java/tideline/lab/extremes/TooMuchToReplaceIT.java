@@ -3,7 +3,6 @@ package tideline.lab.extremes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -15,29 +14,33 @@ import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.sync.model.Role;
 
-/** The one valid write that is refused while the disk has room. A small heap brings the limit within reach. */
+/** A request that replaces more values than the heap can list. A small heap brings that within reach. */
 class TooMuchToReplaceIT {
     private static final int LINES = 8;
     private static final int FIELDS_PER_LINE = 40_000;
 
     @Test
     @Timeout(180)
-    void aRequestThatMustListTooMuchIsRefusedWholeAndSucceedsInParts(@TempDir Path dir) throws Exception {
+    void aRequestThatMustListTooMuchIsSavedWholeAndIndexedAndSurvivesACrash(@TempDir Path dir) throws Exception {
         ReplicaSpec spec = ReplicaSpec.loopback("depot", Role.DEPOT, dir.resolve("depot"));
         try (var depot = new ReplicaProcess(spec.withJavaOptions("-Xmx128m"))) {
             depot.start();
             Api api = depot.api();
             api.batch(patches(0, LINES, "1"), "").json();
-            String before = api.get("/v1/clocks").body();
+            api.call("PUT", "/v1/indexes/c/first", "{\"fields\":[\"f0\"]}");
+            String query = "{\"collection\":\"c\",\"selector\":{\"f0\":1},\"count\":true}";
+            assertEquals(1, api.call("POST", "/v1/query", query).path("count").asInt());
 
-            Api.Answer refusal = api.batch(patches(0, LINES, "null"), "");
+            Api.Answer saved = api.batch(patches(0, LINES, "null"), "");
 
-            assertEquals(413, refusal.status(), refusal.body());
-            assertTrue(refusal.body().contains("must list"), refusal.body());
-            assertEquals(before, api.get("/v1/clocks").body());
-            api.batch(patches(0, LINES / 2, "null"), "").json();
-            api.batch(patches(LINES / 2, LINES, "null"), "").json();
+            assertEquals(200, saved.status(), saved.body());
+            assertEquals(LINES, saved.json().path("tags").size());
             assertEquals("{}", api.get("/v1/records/c/1").json().path("body").toString());
+            assertEquals(0, api.call("POST", "/v1/query", query).path("count").asInt());
+            String digest = api.get("/v1/digest").body();
+            depot.kill();
+            depot.start();
+            assertEquals(digest, depot.api().get("/v1/digest").body());
         }
     }
 

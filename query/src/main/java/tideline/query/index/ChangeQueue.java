@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.store.row.KeyRange;
 import tideline.store.row.SortedRun;
 import tideline.store.row.StoreListener.Step;
 
@@ -31,7 +32,7 @@ final class ChangeQueue {
     /**
      * A step of which the index knows nothing.
      *
-     * @param isOverflow whether the queue was full. Otherwise it is a snapshot that the index did not follow
+     * @param isOverflow whether the queue was full. Otherwise it came in files, which the index did not follow
      */
     record Gap(long step, long highestStamp, boolean isOverflow) implements Change {}
 
@@ -68,6 +69,12 @@ final class ChangeQueue {
         } else {
             count(relevant, 1);
             arrived.add(new Writes(step.number(), relevant));
+        }
+    }
+
+    void offerUnseen(Step step, List<KeyRange> keys) {
+        if (keys.stream().anyMatch(range -> range.within(indexer.keys()).isPresent())) {
+            arrived.add(new Gap(step.number(), step.highestStamp(), false));
         }
     }
 

@@ -45,6 +45,11 @@ final class IndexFeed implements StoreListener {
     }
 
     @Override
+    public void beforeUnseenWrites(Step step, List<KeyRange> keys) {
+        maintainers.forEach(maintainer -> maintainer.index().changes().offerUnseen(step, keys));
+    }
+
+    @Override
     public void afterWrites(List<SortedRun> runs, boolean areRemote) {
         boolean hasWork = runs.stream().anyMatch(run -> run.bytesIn(DEFINITIONS) > 0);
         if (hasWork) {

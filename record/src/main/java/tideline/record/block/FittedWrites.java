@@ -50,7 +50,7 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
     }
 
     /** An entry is never cut. It names the fields of one write, so it is no longer than one body. */
-    private static List<List<Replaced>> sharesOf(List<Replaced> replaces) {
+    public static List<List<Replaced>> sharesOf(List<Replaced> replaces) {
         List<List<Replaced>> shares = new ArrayList<>(1);
         int from = 0;
         long bytes = 0;

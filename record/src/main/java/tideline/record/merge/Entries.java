@@ -175,7 +175,7 @@ public final class Entries {
         return op == Op.PATCH ? RecordVersion.LATEST : RecordVersion.LATEST_WHOLE;
     }
 
-    static void appendTombstones(long clock, long tick, List<Replaced> replaces, ByteWriter out) {
+    public static void appendTombstones(long clock, long tick, List<Replaced> replaces, ByteWriter out) {
         for (Replaced replaced : replaces) {
             Tag last = replaced.tag();
             if (replaced.presence()) {

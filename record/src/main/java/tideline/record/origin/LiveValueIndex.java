@@ -17,7 +17,6 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.record.Replaced;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.FieldNumbers;
 import tideline.record.entry.RecordVersion;
@@ -34,11 +33,12 @@ public final class LiveValueIndex {
     // Roughly what the collections below take for each.
     private static final int FIELD_BYTES = 150;
     private static final int WRITE_BYTES = 80;
+    private static final int CONFLICT_BYTES = 8;
 
     /** A put lists no more fields than this for the sake of an older claim that the record exists. */
     private static final int MOST_LISTED_TO_SPARE_A_CLAIM = 256;
 
-    private record Loss(Tag tag, EntrySlice name) {}
+    private record Loss(List<Tag> tags, EntrySlice name) {}
 
     /** The writer's own writes, which stand here under the clocks of its earlier runs. */
     private final List<Tag> own;
@@ -90,9 +90,9 @@ public final class LiveValueIndex {
         for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
             List<StoredCell> values = field.values();
             // A first value costs no more than the edit that named its field.
-            values.stream().skip(1).forEach(_ -> budget.spendOnTag());
+            budget.spend((long) CONFLICT_BYTES * Math.max(0, values.size() - 1));
             for (StoredCell value : values.reversed()) {
-                add(List.of(field.name()), value.head().tag());
+                add(List.of(field.name()), shared(value.head().tag()));
             }
         }
         own = lineage.writtenBy(writer, List.copyOf(valueCounts.keySet()));
@@ -108,8 +108,8 @@ public final class LiveValueIndex {
         return fieldBytes + (long) WRITE_BYTES * valueCounts.size();
     }
 
-    /** Takes in an edit, and returns what its write must say that it replaces. */
-    List<Replaced> take(Edit edit, Tag tag, ReplacedBudget budget) {
+    /** Takes in an edit, and adds what its write must say that it replaces. */
+    void take(Edit edit, Tag tag, Replacements out) {
         Map<EntrySlice, Field> fields = new LinkedHashMap<>();
         edit.fields().forEach(field -> fields.put(EntrySlice.of(field.name()), field));
         boolean claimsExistence =
@@ -123,7 +123,7 @@ public final class LiveValueIndex {
             if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
                 overwrite(name, tag.clock(), resolves, lost);
             } else if (!name.isNone() || edit.op() == Op.DELETE || edit.merge() == Merge.LATEST) {
-                remove(name, _ -> true).forEach(value -> lost.add(new Loss(value, name)));
+                noteLoss(remove(name, _ -> true), name, lost);
             }
         }
         if (edit.op() == Op.PUT && byField.containsKey(EntrySlice.NONE) && areTooManyToList(lost)) {
@@ -137,7 +137,9 @@ public final class LiveValueIndex {
         add(fields.keySet(), tag);
         UnreadFields removed = edit.op() == Op.PATCH ? null : unread;
         unread = edit.op() == Op.PATCH ? unread : null;
-        return edit.merge() == Merge.KEEP ? shortestFormOf(lost, removed, budget) : List.of();
+        if (edit.merge() == Merge.KEEP && (!lost.isEmpty() || removed != null)) {
+            addShortestForm(lost, removed, tag, out);
+        }
     }
 
     /** A value replaces the one shown, its own clock's, and those that it resolves, as it does its writer's. */
@@ -155,16 +157,20 @@ public final class LiveValueIndex {
         }
         Predicate<Tag> goes = rival ->
                 rival.equals(shown) || rival.clock() == ownClock || (!resolves.isEmpty() && resolves.contains(rival));
-        for (Tag lost : remove(name, goes)) {
-            // A clock's next value replaces its last, so there is no need to say so.
-            if (lost.clock() != ownClock) {
-                losses.add(new Loss(lost, name));
-            }
+        List<Tag> lost = remove(name, goes);
+        // A clock's next value replaces its last, so there is no need to say so.
+        lost.removeIf(each -> each.clock() == ownClock);
+        noteLoss(lost, name, losses);
+    }
+
+    private static void noteLoss(List<Tag> tags, EntrySlice name, List<Loss> losses) {
+        if (!tags.isEmpty()) {
+            losses.add(new Loss(tags, name));
         }
     }
 
     private boolean areTooManyToList(List<Loss> lost) {
-        return lost.size() > MOST_LISTED_TO_SPARE_A_CLAIM
+        return lost.stream().mapToLong(loss -> loss.tags().size()).sum() > MOST_LISTED_TO_SPARE_A_CLAIM
                 || (unread != null && unread.hasMoreCellsThan(MOST_LISTED_TO_SPARE_A_CLAIM));
     }
 
@@ -173,21 +179,25 @@ public final class LiveValueIndex {
      * exists as well as the claim did, so the claim goes with those fields, unless its clock keeps something older.
      */
     private void replaceClaims(List<Loss> losses) {
-        remove(EntrySlice.NONE, claim -> !isSameClock(valueCounts.lowerKey(claim), claim))
-                .forEach(claim -> losses.add(new Loss(claim, EntrySlice.NONE)));
+        noteLoss(
+                remove(EntrySlice.NONE, claim -> !isSameClock(valueCounts.lowerKey(claim), claim)),
+                EntrySlice.NONE,
+                losses);
     }
 
-    private List<Replaced> shortestFormOf(List<Loss> lost, @Nullable UnreadFields removed, ReplacedBudget budget) {
-        if (lost.isEmpty() && removed == null) {
-            return List.of();
-        }
+    private void addShortestForm(List<Loss> lost, @Nullable UnreadFields removed, Tag by, Replacements out) {
         ReplacedValues losses =
-                new ReplacedValues(tag -> unread != null || isSameClock(valueCounts.floorKey(tag), tag), budget);
-        lost.forEach(loss -> losses.add(loss.tag(), loss.name()));
+                new ReplacedValues(tag -> unread != null || isSameClock(valueCounts.floorKey(tag), tag), by, out);
+        lost.forEach(loss -> loss.tags().forEach(tag -> losses.add(tag, loss.name())));
         if (removed != null) {
             removed.addTo(losses);
         }
-        return losses.toList();
+        losses.flush();
+    }
+
+    /** One object for all of a write's values, of which there may be millions. */
+    private Tag shared(Tag tag) {
+        return valueCounts.floorKey(tag) instanceof Tag known && known.equals(tag) ? known : tag;
     }
 
     private static boolean isSameClock(@Nullable Tag one, Tag other) {

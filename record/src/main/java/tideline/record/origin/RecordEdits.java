@@ -2,13 +2,17 @@ package tideline.record.origin;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Lineage;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
@@ -20,7 +24,7 @@ import tideline.record.large.LargeRecord;
 import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
 
-/** The edits that one commit makes to one record, in order, and once it has been read, the writes that they become. */
+/** The edits that one commit makes to one record, in order. Once that has been read, it says what each replaces. */
 public final class RecordEdits {
     /** A {@link LiveValueIndex} takes twice as much for each field as the edit that names it, so it is given only so many. */
     private static final int MAX_FIELDS_AT_ONCE = 1 << 16;
@@ -31,15 +35,41 @@ public final class RecordEdits {
     private record Pending(Edit edit, Tag tag, long stamp) {}
 
     private final Key key;
-    private final ReplacedBudget budget;
+    private final Replacements out;
     private final List<Pending> pending = new ArrayList<>(1);
-    private final List<Write> writes = new ArrayList<>(1);
     private long fields;
-    private int given;
 
-    RecordEdits(Key key, ReplacedBudget budget) {
+    private RecordEdits(Key key, Replacements out) {
         this.key = key;
-        this.budget = budget;
+        this.out = out;
+    }
+
+    /**
+     * For each record that has a {@code keep} edit. Only the order of stamps matters to what is replaced, so they are made up.
+     *
+     * @param highestStamp no record has a higher one
+     */
+    static List<RecordEdits> of(List<Edit> edits, Tag first, long highestStamp, Replacements out) {
+        Map<Key, RecordEdits> records = new LinkedHashMap<>();
+        for (Edit edit : edits) {
+            if (edit.merge() == Merge.KEEP) {
+                records.computeIfAbsent(edit.key(), key -> new RecordEdits(key, out));
+            }
+        }
+        for (int i = 0; i < edits.size(); i++) {
+            Edit edit = edits.get(i);
+            if (records.get(edit.key()) instanceof RecordEdits record) {
+                Tag tag = new Tag(first.clock(), first.tick() + i);
+                record.pending.add(new Pending(edit, tag, Stamps.plus(highestStamp, i + 1L)));
+                record.fields += edit.fields().size();
+            }
+        }
+        return List.copyOf(records.values());
+    }
+
+    /** How many they name, in all. */
+    public long fields() {
+        return fields;
     }
 
     public Key key() {
@@ -61,6 +91,15 @@ public final class RecordEdits {
     /** Changes the index to be as after these edits. */
     public void takeInto(LiveValueIndex liveValues) {
         take(pending, liveValues);
+    }
+
+    /** For a caller that keeps no index. */
+    public void takeInto(StoredRecord held, Lineage lineage, String writer) {
+        if (isWide()) {
+            takeInParts(held, lineage, writer);
+        } else {
+            takeInto(liveValuesIn(held, lineage, writer));
+        }
     }
 
     /** Each part of the edits meets the record as the store will hold it once the parts before have been applied. */
@@ -87,23 +126,13 @@ public final class RecordEdits {
             // A put or a delete also removes the fields that it does not name.
             boolean needsAll = part.stream().anyMatch(each -> each.edit().op() != Op.PATCH);
             LargeRecord record = buckets.get(i).filter(_ -> !needsAll).orElseGet(() -> new LargeRecord(sources));
-            int from = writes.size();
             take(part, liveValuesIn(record, part, lineage, writer));
-            var entries = new ByteWriter();
-            writes.subList(from, writes.size()).forEach(write -> Entries.append(write, entries));
-            sources.add(EntrySource.of(entries.toBytes(), 0, entries.size()));
-            buckets.deal(new LargeRecord(List.of(sources.getLast())), i + 1);
+            if (i < parts.size() - 1) {
+                List<EntrySource> added = entriesOf(part);
+                sources.addAll(added);
+                buckets.deal(new LargeRecord(added), i + 1);
+            }
         }
-    }
-
-    void add(Edit edit, Tag tag, long stamp) {
-        pending.add(new Pending(edit, tag, stamp));
-        fields += edit.fields().size();
-    }
-
-    /** For each edit in turn. */
-    Write nextWrite() {
-        return writes.get(given++);
     }
 
     static Write writeOf(Edit edit, Tag tag, long stamp, List<Replaced> replaces) {
@@ -111,10 +140,18 @@ public final class RecordEdits {
     }
 
     private void take(List<Pending> part, LiveValueIndex liveValues) {
+        part.forEach(each -> liveValues.take(each.edit(), each.tag(), out));
+    }
+
+    private List<EntrySource> entriesOf(List<Pending> part) {
+        List<EntrySource> sources = new ArrayList<>();
+        var versions = new ByteWriter();
         for (Pending each : part) {
-            writes.add(
-                    writeOf(each.edit(), each.tag(), each.stamp(), liveValues.take(each.edit(), each.tag(), budget)));
+            Entries.append(writeOf(each.edit(), each.tag(), each.stamp(), List.of()), versions);
+            sources.addAll(out.tombstonesOf(each.tag()));
         }
+        sources.add(EntrySource.of(versions.toBytes(), 0, versions.size()));
+        return sources;
     }
 
     private List<Pending> partFrom(int from, int partFields) {
@@ -131,6 +168,6 @@ public final class RecordEdits {
     private LiveValueIndex liveValuesIn(LargeRecord held, List<Pending> part, Lineage lineage, String writer) {
         Set<EntrySlice> names = new HashSet<>(List.of(EntrySlice.NONE));
         part.forEach(each -> each.edit().fields().forEach(field -> names.add(EntrySlice.of(field.name()))));
-        return new LiveValueIndex(new UnreadFields(held, names), lineage, writer, budget);
+        return new LiveValueIndex(new UnreadFields(held, names), lineage, writer, out.budgetForIndex());
     }
 }

@@ -1,28 +1,32 @@
 package tideline.record.origin;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import tideline.base.budget.HeapShare;
-import tideline.record.entry.EntrySlice;
+import tideline.record.Replaced;
 
-/**
- * Bounds the memory that one commit takes to say what it replaces. A request's size says nothing about that: a delete
- * of thirty bytes may have to name thousands of writers. From any thread.
- */
-final class ReplacedBudget {
-    private static final int TAG_BYTES = 64;
-    private static final int NAME_BYTES = 48;
+/** Bounds the memory that it takes to work out, and to list, what some edits replace. From any thread. */
+public final class ReplacedBudget {
+    static final int TAG_BYTES = 64;
+    static final int NAME_BYTES = 48;
 
-    private final AtomicLong leftBytes = new AtomicLong(HeapShare.REPLACED.bytes());
+    private final AtomicLong leftBytes;
 
-    void spendOnTag() {
-        spend(TAG_BYTES);
+    public ReplacedBudget(long bytes) {
+        leftBytes = new AtomicLong(bytes);
     }
 
-    void spendOnName(EntrySlice name) {
-        spend(NAME_BYTES + name.size());
+    public static long heapBytesOf(List<Replaced> list) {
+        long bytes = 0;
+        for (Replaced entry : list) {
+            bytes += TAG_BYTES;
+            for (String name : entry.fields()) {
+                bytes += NAME_BYTES + name.length();
+            }
+        }
+        return bytes;
     }
 
-    private void spend(int bytes) {
+    public void spend(long bytes) {
         if (leftBytes.addAndGet(-bytes) < 0) {
             throw new TooMuchToReplaceException();
         }

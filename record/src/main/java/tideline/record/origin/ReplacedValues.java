@@ -15,24 +15,27 @@ import tideline.record.entry.EntrySlice;
  */
 final class ReplacedValues {
     private final Predicate<Tag> leavesOlder;
-    private final ReplacedBudget budget;
+    private final Tag by;
+    private final Replacements out;
     private final Map<Long, Tag> wholeUpTo = new TreeMap<>();
     private final Map<Tag, List<String>> listed = new TreeMap<>();
+    private long listedBytes;
 
     /** @param leavesOlder whether a tag's clock may have a value left at or before it */
-    ReplacedValues(Predicate<Tag> leavesOlder, ReplacedBudget budget) {
+    ReplacedValues(Predicate<Tag> leavesOlder, Tag by, Replacements out) {
         this.leavesOlder = leavesOlder;
-        this.budget = budget;
+        this.by = by;
+        this.out = out;
     }
 
     void add(Tag lost, EntrySlice name) {
         if (!addWhole(lost)) {
-            budget.spendOnName(name);
-            listed.computeIfAbsent(lost, _ -> {
-                        budget.spendOnTag();
-                        return new ArrayList<>(2);
-                    })
-                    .add(name.text());
+            List<String> names = listed.computeIfAbsent(lost, _ -> new ArrayList<>(2));
+            listedBytes += (names.isEmpty() ? ReplacedBudget.TAG_BYTES : 0) + ReplacedBudget.NAME_BYTES + name.size();
+            names.add(name.text());
+            if (listedBytes > out.shareBytes()) {
+                flush();
+            }
         }
     }
 
@@ -42,21 +45,24 @@ final class ReplacedValues {
             return false;
         }
         Tag before = wholeUpTo.get(lost.clock());
-        if (before == null) {
-            budget.spendOnTag();
-        }
         if (before == null || before.tick() < lost.tick()) {
             wholeUpTo.put(lost.clock(), lost);
         }
         return true;
     }
 
-    List<Replaced> toList() {
+    /** Passes on what has gathered. A later share may name the same tags again, which does no harm. */
+    void flush() {
         List<Replaced> replaces = new ArrayList<>(wholeUpTo.size() + listed.size());
         wholeUpTo.values().forEach(lost -> replaces.add(new Replaced(lost, List.of(), true)));
         // Sorted, so that a write does not depend on the order in which its origin happened to meet the fields.
         listed.forEach((lost, names) ->
                 replaces.add(new Replaced(lost, names.stream().sorted().toList(), false)));
-        return replaces;
+        if (!replaces.isEmpty()) {
+            out.add(by, replaces);
+        }
+        wholeUpTo.clear();
+        listed.clear();
+        listedBytes = 0;
     }
 }

@@ -1,16 +1,16 @@
 package tideline.record.origin;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import tideline.base.budget.HeapShare;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
-import tideline.record.Merge;
 import tideline.record.Write;
 import tideline.record.entry.StoredRecord;
 
@@ -46,43 +46,37 @@ public final class WritePreparer {
     /**
      * The same, for a caller that reads the records itself.
      *
-     * @param lookUp must {@link RecordEdits#takeInto take} each record's edits into its standing, in any order and on
-     *     any threads. No standing is needed after that, so a batch's are never all in memory at once.
+     * @param lookUp must {@link RecordEdits#takeInto take} each record's edits into its index, in any order and on
+     *     any threads. No index is needed after that, so a batch's are never all in memory at once.
      */
     public static List<Write> prepare(List<Edit> edits, Tag first, long[] stamps, Consumer<List<RecordEdits>> lookUp) {
-        ReplacedBudget budget = new ReplacedBudget();
-        Map<Key, RecordEdits> records = new LinkedHashMap<>();
-        for (Edit edit : edits) {
-            if (edit.merge() == Merge.KEEP) {
-                records.computeIfAbsent(edit.key(), key -> new RecordEdits(key, budget));
-            }
-        }
+        long highestStamp = Arrays.stream(stamps).max().orElse(0);
+        return prepare(edits, first, highestStamp, HeapShare.REPLACED.bytes(), lookUp, () -> stamps);
+    }
 
-        for (int i = 0; i < edits.size(); i++) {
-
-            if (records.get(edits.get(i).key()) instanceof RecordEdits record) {
-                record.add(edits.get(i), new Tag(first.clock(), first.tick() + i), stamps[i]);
-            }
-        }
-        lookUp.accept(List.copyOf(records.values()));
-
+    /**
+     * @param maxBytes for the lists of what is replaced
+     * @param stamps is asked only once all else has succeeded
+     */
+    public static List<Write> prepare(
+            List<Edit> edits,
+            Tag first,
+            long highestStamp,
+            long maxBytes,
+            Consumer<List<RecordEdits>> lookUp,
+            Supplier<long[]> stamps) {
+        var replaced = new HeapReplacements(first, edits.size(), maxBytes);
+        lookUp.accept(RecordEdits.of(edits, first, highestStamp, replaced));
+        long[] chosen = stamps.get();
         List<Write> writes = new ArrayList<>(edits.size());
         for (int i = 0; i < edits.size(); i++) {
-            writes.add(
-                    records.get(edits.get(i).key()) instanceof RecordEdits record
-                            ? record.nextWrite()
-                            : RecordEdits.writeOf(
-                                    edits.get(i), new Tag(first.clock(), first.tick() + i), stamps[i], List.of()));
+            Tag tag = new Tag(first.clock(), first.tick() + i);
+            writes.add(RecordEdits.writeOf(edits.get(i), tag, chosen[i], replaced.listOf(tag)));
         }
         return writes;
     }
 
     private void lookUp(RecordEdits record) {
-        StoredRecord stored = held.apply(record.key());
-        if (record.isWide()) {
-            record.takeInParts(stored, lineage, writer);
-        } else {
-            record.takeInto(record.liveValuesIn(stored, lineage, writer));
-        }
+        record.takeInto(held.apply(record.key()), lineage, writer);
     }
 }

@@ -47,6 +47,8 @@ public enum Milestone {
     CRASHED_DURING_A_SWEEP,
     FILE_COMPACTED,
     LARGE_RECORD_READ,
+    WRITES_PASSED_A_DRAFT,
+    DRAFT_CAME_IN_SHARES,
     LOG_SALVAGED,
     INDEX_ANSWERED,
     /** It answered at once, and so had not been built again. */

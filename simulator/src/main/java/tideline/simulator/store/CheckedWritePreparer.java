@@ -37,7 +37,7 @@ final class CheckedWritePreparer {
         this.ledger = ledger;
         this.lineage = lineage;
         stampAudit = new StampAudit(ledger, false);
-        liveValueCache = new LiveValueCache(lineage, CACHE_BYTES);
+        liveValueCache = new LiveValueCache(lineage, CACHE_BYTES, Long.MAX_VALUE);
     }
 
     List<Write> prepare(StoreContents shown, List<Edit> edits, String writer, Tag first, WallTime now) {

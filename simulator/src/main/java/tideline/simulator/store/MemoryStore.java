@@ -24,6 +24,7 @@ import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
+import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotCost;
@@ -104,9 +105,16 @@ public final class MemoryStore implements AuditedStore {
     @Override
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         flushIfCrowded();
-        List<Write> writes = standings.prepare(shown, choose.apply(shown), writer, first, now);
+        List<Edit> edits = choose.apply(shown);
+        MemoryDraft.refuseHeavy(edits);
+        List<Write> writes = standings.prepare(shown, edits, writer, first, now);
         ledger.propose(writes, writer, shown.writes());
         return writes;
+    }
+
+    @Override
+    public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
+        return new MemoryDraft(this, standings, ledger, lineage, choose.apply(shown), writer);
     }
 
     @Override

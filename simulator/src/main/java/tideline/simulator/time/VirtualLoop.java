@@ -68,7 +68,7 @@ public final class VirtualLoop implements Loop {
     @Override
     public <T> void offload(Lane lane, Supplier<T> work, Consumer<T> then) {
         long delayMillis = hardware.laneDelayMillis(lane);
-        if (lane == Lane.COMMIT && delayMillis > LONGEST_USUAL_DELAY_MILLIS) {
+        if ((lane == Lane.COMMIT || lane == Lane.DRAFT) && delayMillis > LONGEST_USUAL_DELAY_MILLIS) {
             heldUpUntilMillis = Math.max(heldUpUntilMillis, timeline.nowMillis() + delayMillis);
         }
         schedule(inTurn(lane, lastRunAt, delayMillis), () -> {

@@ -34,6 +34,7 @@ import tideline.simulator.store.WatchedInstaller;
 import tideline.simulator.time.VirtualBackground;
 import tideline.simulator.time.VirtualLoop;
 import tideline.store.RocksStore;
+import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
@@ -189,6 +190,11 @@ final class ShippedStore implements AuditedStore {
         ReadAudit.requireSameEffect(writes, wanted, shown);
         fleet.ledger().propose(writes, writer, shown.writes());
         return writes;
+    }
+
+    @Override
+    public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
+        return new CheckedDraft(store, this::shown, fleet, stampAudit, lineage, choose, writer, clock);
     }
 
     @Override

@@ -45,6 +45,7 @@ public interface Store extends AutoCloseable {
      * @param choose picks the edits, given the very view that their writes are made from. So a write never replaces a
      *     value that arrived after its precondition was checked.
      * @param first its clock need not be in the lineage yet
+     * @throws TooHeavyException if that would take long, or much memory
      */
     List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now);
 
@@ -52,6 +53,12 @@ public interface Store extends AutoCloseable {
     default List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
         return prepare(_ -> edits, writer, first, new WallTime(wallMillis, false));
     }
+
+    /**
+     * Does the reading for edits that are too heavy to {@link #prepare}. From any thread, while other writes go on. There is one at a time. Until
+     * the draft is shown or closed, no other local write may be made to the same records.
+     */
+    Draft draft(Function<View, List<Edit>> choose, String writer, long clock);
 
     /** Whether it takes too much memory to remember the stamps that this clock has given. On the local thread. */
     boolean isSpent(long clock);

@@ -26,6 +26,7 @@ import tideline.record.merge.RecordState;
 import tideline.record.origin.LiveValueIndex;
 import tideline.record.origin.RecordEdits;
 import tideline.record.origin.StampChooser;
+import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.origin.WritePreparer;
 import tideline.store.work.WorkerPool;
 
@@ -56,6 +57,9 @@ public final class LiveValueCache {
     /** Each may take some tens of megabytes for a record of very many fields. */
     private static final int MOST_READERS = Math.clamp(HeapShare.REPLACED.bytes() / (30 << 20), 1, 8);
 
+    /** Each reader may gather as much before any of it is counted, and a draft may be under way too. */
+    private static final long MOST_LISTED_BYTES = HeapShare.REPLACED.bytes() / Math.max(4, 2 * MOST_READERS);
+
     /** Of ordinary priority, since a client is waiting. */
     private static final WorkerPool READERS = new WorkerPool(ForkJoinPool.commonPool(), MOST_READERS);
 
@@ -69,6 +73,7 @@ public final class LiveValueCache {
 
     private final Lineage lineage;
     private final long maxBytes;
+    private final long maxWorkBytes;
     private final WeightedCache<Key, Known> known;
     /** Hashes of recent keys. Most records are written once in a long while, and are not worth keeping. */
     private final int[] seen = new int[SEEN_KEYS];
@@ -77,44 +82,36 @@ public final class LiveValueCache {
     private StampChooser stamps = new StampChooser();
     private long stampedClock;
 
-    public LiveValueCache(Lineage lineage, long maxBytes) {
+    /** @param maxWorkBytes the most that one commit may read, or list as replaced */
+    public LiveValueCache(Lineage lineage, long maxBytes, long maxWorkBytes) {
         this.lineage = lineage;
         this.maxBytes = maxBytes;
+        this.maxWorkBytes = maxWorkBytes;
         this.known = new WeightedCache<>(new LinkedHashMap<>(), maxBytes, Known::sizeBytes);
     }
 
     /** As {@code Store#prepare}. */
     public List<Write> prepare(Records view, List<Edit> edits, String writer, Tag first, WallTime now) {
-        // Otherwise the last writes were never logged, and what is known has taken them in all the same.
+        // Otherwise the last writes were never logged, or were a draft's, and what is known is not what they left.
         if (!first.equals(next)) {
             known.clear();
         }
         next = null;
-        Map<Key, Known> kept = new ConcurrentHashMap<>();
-        List<Write> writes =
-                WritePreparer.prepare(edits, first, stampsFor(view, edits, first.clock(), now), records -> {
-                    Set<Key> recurring = records.stream()
-                            .map(RecordEdits::key)
-                            .filter(this::recurs)
-                            .collect(toSet());
-                    AtomicLong keptBytes = new AtomicLong();
-                    forEach(records, record -> {
-                        if (record.isWide()) {
-                            record.takeInParts(view.find(record.key()), lineage, writer);
-                            return;
-                        }
-                        Found found = find(record, view, writer, first.clock());
-                        LiveValueIndex liveValues = found.liveValues();
-                        record.takeInto(liveValues);
-                        long bytes = liveValues.sizeBytes();
-                        boolean isWorthKeeping = found.isCostly() || recurring.contains(record.key());
-                        if (isWorthKeeping && liveValues.isComplete() && reserve(keptBytes, bytes)) {
-                            kept.put(record.key(), new Known(liveValues, view.step(), bytes));
-                        }
-                    });
-                });
+        var reading = new Reading(view, writer, first.clock());
+        List<Write> writes;
+        try {
+            writes = WritePreparer.prepare(
+                    edits,
+                    first,
+                    view.highestStamp(),
+                    Math.min(maxWorkBytes, MOST_LISTED_BYTES),
+                    reading::takeAll,
+                    () -> stampsFor(view, edits, first.clock(), now));
+        } catch (TooMuchToReplaceException _) {
+            throw reading.work.refusal();
+        }
         edits.forEach(edit -> known.remove(edit.key()));
-        kept.forEach(known::put);
+        reading.kept.forEach(known::put);
         next = new Tag(first.clock(), first.tick() + writes.size());
         return writes;
     }
@@ -124,7 +121,8 @@ public final class LiveValueCache {
         return clock == stampedClock && stamps.isSpent();
     }
 
-    private long[] stampsFor(Records view, List<Edit> edits, long clock, WallTime now) {
+    long[] stampsFor(Records view, List<Edit> edits, long clock, WallTime now) {
+        next = null;
         stamps = clock == stampedClock ? stamps : new StampChooser();
         stampedClock = clock;
         if (!now.isFarBehind(view.highestStamp())) {
@@ -139,7 +137,7 @@ public final class LiveValueCache {
     }
 
     /** Many are read on several threads, since each may have to wait for the disk. */
-    private static <T> void forEach(List<T> records, Consumer<T> task) {
+    static <T> void forEach(List<T> records, Consumer<T> task) {
         int readers = Math.clamp(records.size() / KEYS_TO_A_READER, 1, MOST_READERS);
         if (readers == 1) {
             records.forEach(task);
@@ -148,14 +146,59 @@ public final class LiveValueCache {
         }
     }
 
-    private Found find(RecordEdits record, Records view, String writer, long clock) {
-        Known last = known.get(record.key());
-        if (last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())) {
-            return new Found(last.liveValues(), true);
+    /** What one commit learns of its records. */
+    private final class Reading {
+        private final Records view;
+        private final String writer;
+        private final long clock;
+        private final CommitWork work = new CommitWork(maxWorkBytes);
+        private final Map<Key, Known> kept = new ConcurrentHashMap<>();
+        private final AtomicLong keptBytes = new AtomicLong();
+
+        Reading(Records view, String writer, long clock) {
+            this.view = view;
+            this.writer = writer;
+            this.clock = clock;
         }
-        StoredRecord held = view.find(record.key());
-        boolean isCostly = held instanceof RecordState state && state.bytes().length >= COSTLY_BYTES;
-        return new Found(record.liveValuesIn(held, lineage, writer), isCostly);
+
+        void takeAll(List<RecordEdits> records) {
+            Set<Key> recurring = records.stream()
+                    .map(RecordEdits::key)
+                    .filter(LiveValueCache.this::recurs)
+                    .collect(toSet());
+            forEach(records, record -> take(record, recurring.contains(record.key())));
+        }
+
+        private void take(RecordEdits record, boolean recurs) {
+            if (record.isWide()) {
+                record.takeInParts(read(record), lineage, writer);
+                return;
+            }
+            Found found = find(record);
+            LiveValueIndex liveValues = found.liveValues();
+            record.takeInto(liveValues);
+            long bytes = liveValues.sizeBytes();
+            if ((found.isCostly() || recurs) && liveValues.isComplete() && reserve(keptBytes, bytes)) {
+                kept.put(record.key(), new Known(liveValues, view.step(), bytes));
+            }
+        }
+
+        private Found find(RecordEdits record) {
+            Known last = known.get(record.key());
+            if (last != null && view.isWrittenOnlyBy(clock, record.key(), last.step())) {
+                work.add(record, 0);
+                return new Found(last.liveValues(), true);
+            }
+            StoredRecord held = read(record);
+            boolean isCostly = held instanceof RecordState state && state.bytes().length >= COSTLY_BYTES;
+            return new Found(record.liveValuesIn(held, lineage, writer), isCostly);
+        }
+
+        private StoredRecord read(RecordEdits record) {
+            StoredRecord held = view.find(record.key());
+            work.add(record, held.sizeBytes());
+            return held;
+        }
     }
 
     private boolean recurs(Key key) {

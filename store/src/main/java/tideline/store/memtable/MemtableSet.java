@@ -192,7 +192,25 @@ public final class MemtableSet implements AutoCloseable {
         });
     }
 
-    /** Counts the snapshots that have been merged in since the store was opened. */
+    /**
+     * Shows local writes that are in files, at one instant. All that they follow must have been flushed.
+     *
+     * @param keys among which their rows lie
+     */
+    void addStaged(StagedFiles writes, List<KeyRange> keys, UnaryOperator<AppliedMaps> advance) {
+        whileIngesting(() -> {
+            AppliedMaps flushed = advance.apply(contents().disk().flushed());
+            ingest(writes, flushed, (now, rows) -> {
+                StoreState next = now.afterInstall(rows, flushed, advance.apply(now.applied()));
+                listener.beforeUnseenWrites(stepOf(next), keys);
+                return next;
+            });
+            installs.incrementAndGet();
+            database.noteInstall();
+        });
+    }
+
+    /** Counts the snapshots, and staged writes, that have been merged in since the store was opened. */
     public long installs() {
         return installs.get();
     }

@@ -7,7 +7,7 @@ import tideline.clock.ClockMap;
  * Is shown every row that enters a store, while the store has it in hand, so that derived data need not read it back. It
  * may throw nothing.
  *
- * <p>The store's contents move in numbered steps, each of which is some writes or the install of a snapshot. The two
+ * <p>The store's contents move in numbered steps, each of which is some writes or the install of a snapshot. The
  * {@code before} calls come in order of step, before any view shows it, and hold up every writer, so they must be quick.
  */
 public interface StoreListener {
@@ -24,6 +24,9 @@ public interface StoreListener {
     }
 
     default void beforeWrites(Step step, List<SortedRun> runs) {}
+
+    /** In place of {@link #beforeWrites}, for writes that are too large to be in hand. {@link #afterInstall} follows. */
+    default void beforeUnseenWrites(Step step, List<KeyRange> keys) {}
 
     /** @param areRemote whether this is the thread that applies peers' writes, which unlike the other may be held up */
     default void afterWrites(List<SortedRun> runs, boolean areRemote) {}

@@ -5,11 +5,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
+import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.api.TooHeavyException;
+import tideline.sync.commit.HeavyRequests.Drafted;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -38,12 +42,19 @@ public final class GroupCommitter {
 
     private record NoRoom(long roomBytes) implements Attempt {}
 
+    /** Its clock has been left since. */
+    private record StaleDraft() implements Attempt {}
+
+    /** Its writes are logged, and the store had no room to show them. */
+    private record UnshownDraft(LogWriter.Commit commit, long roomBytes) implements Attempt {}
+
     private record Faulted(RuntimeException cause) implements Attempt {}
 
     private final Environment env;
     private final LogWriter logWriter;
     private final Applier applier;
     private final Confirmations confirmations;
+    private final HeavyRequests heavy;
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
     private List<RemoteBatch> logging = List.of();
@@ -65,6 +76,7 @@ public final class GroupCommitter {
     public GroupCommitter(Environment env, Applier applier, Confirmations confirmations) {
         this.env = env;
         this.logWriter = new LogWriter(env);
+        this.heavy = new HeavyRequests(env);
         this.applier = applier;
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
@@ -135,6 +147,12 @@ public final class GroupCommitter {
             leaveClock();
             return;
         }
+        if (heavy.takeResult() instanceof HeavyRequests.Result result) {
+            LogWriter.Moment now = now();
+            conclude(result, () -> tryCommit(result, now));
+            return;
+        }
+        heavy.startNext(!requests.isEmpty());
         List<ClientRequest> group = takeRequests();
         // On a full disk a client's write may fit where a peer's blocks do not, so each is tried alone.
         // And one that has just waited for a slice of a backlog does not wait for another.
@@ -154,11 +172,69 @@ public final class GroupCommitter {
             switch (attempt) {
                 case Committed(var commit) -> announce(group, slice, commit);
                 case NoRoom(long roomBytes) -> refuse(group, slice, roomBytes);
+                case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
                 case Faulted(var cause) -> isolate(group, slice, cause);
+                case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
             }
             env.changed();
             commitNext();
         });
+    }
+
+    /** Commits a draft, or says why there is none. */
+    private void conclude(HeavyRequests.Result result, Supplier<Attempt> work) {
+        committing = true;
+        env.loop().offload(Lane.COMMIT, work, attempt -> {
+            if (attempt instanceof UnshownDraft(var commit, long roomBytes) && result instanceof Drafted drafted) {
+                // No later tick may be shown before these, so nothing else is committed meanwhile.
+                suspects = 0;
+                refuse(takeRequests(), List.of(), roomBytes);
+                env.loop().schedule(RETRY_MILLIS, () -> conclude(result, () -> tryToShow(drafted.draft(), commit)));
+                return;
+            }
+            committing = false;
+            putBack(heavy.release(), List.of());
+            List<ClientRequest> group = result.group();
+            switch (attempt) {
+                case Committed(var commit) -> announce(group, List.of(), commit);
+                case NoRoom(long roomBytes) -> refuse(group, List.of(), roomBytes);
+                case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
+                case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
+                case StaleDraft _, UnshownDraft _ -> heavy.retry(group);
+            }
+            env.changed();
+            commitNext();
+        });
+    }
+
+    private Attempt tryCommit(HeavyRequests.Result result, LogWriter.Moment now) {
+        if (!(result instanceof Drafted drafted)) {
+            RuntimeException cause = ((HeavyRequests.Failed) result).cause();
+            return cause instanceof DiskFullException
+                    ? new NoRoom(env.storage().disk().usableBytes())
+                    : new Faulted(cause);
+        }
+        LogWriter.Commit commit = null;
+        try {
+            commit = logWriter.commit(drafted, now);
+        } catch (DiskFullException _) {
+            return new NoRoom(env.storage().disk().usableBytes());
+        } catch (LogWriter.RequestFault fault) {
+            return new Faulted(fault.reason);
+        } finally {
+            if (commit == null) {
+                drafted.draft().close();
+            }
+        }
+        return commit == null ? new StaleDraft() : tryToShow(drafted.draft(), commit);
+    }
+
+    private Attempt tryToShow(Draft draft, LogWriter.Commit commit) {
+        if (!commit.spans().isEmpty() && !DiskRoom.suffices(draft::show)) {
+            return new UnshownDraft(commit, env.storage().disk().usableBytes());
+        }
+        draft.close();
+        return new Committed(commit);
     }
 
     private LogWriter.Moment now() {
@@ -249,10 +325,10 @@ public final class GroupCommitter {
     }
 
     private void announce(List<ClientRequest> group, List<RemoteBatch> slice, LogWriter.Commit commit) {
-        if (!commit.writes().isEmpty()) {
-            confirmations.wrote(commit.writes().getLast().tag());
+        if (!commit.spans().isEmpty()) {
+            confirmations.wrote(commit.spans().getLast().lastTags().getLast());
         }
-        if (!commit.writes().isEmpty()
+        if (!commit.spans().isEmpty()
                 || slice.stream().anyMatch(batch -> !batch.blocks().isEmpty())) {
             setDiskFull(false);
         }
@@ -311,14 +387,21 @@ public final class GroupCommitter {
     }
 
     private List<ClientRequest> takeRequests() {
-        if (suspects > 0) {
+        while (suspects > 0) {
             suspects--;
-            return List.of(requests.remove());
+            ClientRequest suspect = requests.remove();
+            if (!heavy.holdsBack(suspect)) {
+                return List.of(suspect);
+            }
         }
         List<ClientRequest> group = new ArrayList<>();
         for (long edits = 0, bytes = 0; edits < MAX_EDITS && bytes < MAX_LOCAL_BYTES && !requests.isEmpty(); ) {
-            group.add(requests.remove());
-            for (Edit edit : group.getLast().edits()) {
+            ClientRequest next = requests.remove();
+            if (heavy.holdsBack(next)) {
+                continue;
+            }
+            group.add(next);
+            for (Edit edit : next.edits()) {
                 edits++;
                 bytes += edit.heapBytes();
             }

@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.DiskFullException;
@@ -21,6 +22,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.FittedWrites;
+import tideline.store.api.Draft;
 import tideline.store.api.StoreFailedException;
 import tideline.sync.commit.RemoteBatch.Sender;
 import tideline.sync.host.Environment;
@@ -34,7 +36,12 @@ import tideline.sync.wire.Message;
  * fsync. Everything here runs on the commit lane.
  */
 final class LogWriter {
-    /** What was logged. The local writes are not yet applied. */
+    /**
+     * What was logged. The local writes are not yet applied.
+     *
+     * @param writes the local ones, unless a draft has them
+     * @param spans of all the local ones
+     */
     record Commit(
             List<Write> writes,
             List<TickRanges> spans,
@@ -90,8 +97,7 @@ final class LogWriter {
      * @throws RequestFault likewise
      */
     Commit commit(List<ClientRequest> requests, List<RemoteBatch> deliveries, Moment now) throws RequestFault {
-        leaveClockIfTimeJumped(now);
-        leaveClockIfStampsMustFall(now);
+        reviewClock(now);
         var preconditions =
                 new Preconditions(requests.stream().map(ClientRequest::edits).toList());
         FittedWrites fitted;
@@ -129,19 +135,38 @@ final class LogWriter {
                 forgetAllBut(blocks);
             }
         }
-        running.useThrough(lastTick + writes.size());
-        try {
-            env.log().append(blocks, env.steadyWallMillis());
-        } catch (DiskFullException e) {
-            running.useThrough(lastTick);
-            forgetAllBut(List.of());
-            throw e;
-        }
-        lastTick += writes.size();
-        if (!writes.isEmpty()) {
-            receipts.keep();
-        }
+        append(blocks, writes.size());
         return new Commit(writes, spans, answers, outcomes);
+    }
+
+    /**
+     * Logs a draft's writes, which the draft must then show. Null if it has to be made again, for another clock.
+     *
+     * @throws DiskFullException if nothing was logged
+     * @throws RequestFault likewise
+     */
+    @Nullable
+    Commit commit(HeavyRequests.Drafted drafted, Moment now) throws RequestFault {
+        reviewClock(now);
+        if (running.id() != drafted.clock()) {
+            return null;
+        }
+        Draft.Finished finished;
+        try {
+            finished = drafted.draft().finish(nextTag(), now.stampTime());
+        } catch (DiskFullException | StoreFailedException notTheRequests) {
+            throw notTheRequests;
+        } catch (RuntimeException e) {
+            throw new RequestFault(e);
+        }
+        List<WriteOutcome> answers = drafted.preconditions().outcomes(finished.tags());
+        if (!finished.blocks().isEmpty()) {
+            receipts.write(receiptsOf(drafted.group(), answers));
+            append(finished.blocks(), Blocks.writeCount(finished.blocks()));
+            forgetAllBut(List.of());
+        }
+        return new Commit(
+                List.of(), finished.blocks().stream().map(Block::ranges).toList(), answers, List.of());
     }
 
     /**
@@ -179,6 +204,26 @@ final class LogWriter {
             leaveClock(now);
         }
         wallOffsetMillis = offsetMillis;
+    }
+
+    private void reviewClock(Moment now) {
+        leaveClockIfTimeJumped(now);
+        leaveClockIfStampsMustFall(now);
+    }
+
+    private void append(List<Block> blocks, long localWrites) {
+        running.useThrough(lastTick + localWrites);
+        try {
+            env.log().append(blocks, env.steadyWallMillis());
+        } catch (DiskFullException e) {
+            running.useThrough(lastTick);
+            forgetAllBut(List.of());
+            throw e;
+        }
+        lastTick += localWrites;
+        if (localWrites > 0) {
+            receipts.keep();
+        }
     }
 
     /** A clock's stamps must rise in each record, so only a new one is free of a time that was wrong. */
@@ -228,6 +273,10 @@ final class LogWriter {
     }
 
     private List<Write> prepare(Preconditions preconditions, WallTime now) {
+        return env.store().prepare(preconditions::admit, env.name(), nextTag(), now);
+    }
+
+    private Tag nextTag() {
         long clock = running.id();
         open(clock);
         long loggedTick = logged.tickOf(clock);
@@ -236,7 +285,7 @@ final class LogWriter {
                 "the log has %d writes of this clock's %d, so a tag could name two",
                 loggedTick,
                 lastTick);
-        return env.store().prepare(preconditions::admit, env.name(), new Tag(clock, lastTick + 1), now);
+        return new Tag(clock, lastTick + 1);
     }
 
     /** The blocks without the writes that are logged already. Most are wholly new, and pass through untouched. */

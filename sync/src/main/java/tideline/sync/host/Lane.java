@@ -11,7 +11,9 @@ public enum Lane {
     /** Small reads and checks for streams that are live. */
     LIVE(false),
     /** Large reads and checks for deltas and snapshots. */
-    BULK(false);
+    BULK(false),
+    /** Reads the records of local writes that are too heavy for a commit to wait for. */
+    DRAFT(true);
 
     private final boolean serial;
 

@@ -138,7 +138,7 @@ public final class RecordWrites {
             case WriteOutcome.Failed(TooMuchToReplaceException _) ->
                 throw new Problem(
                         413,
-                        "Nothing was saved, because this replaces millions of other writers' values, and must list"
+                        "Nothing was saved, because this replaces many millions of values, and must list"
                                 + " them. Send fewer records or fields at a time, or use merge=latest.");
             case WriteOutcome.Failed(StoreDamagedException _) ->
                 throw Problem.unavailable("Nothing was saved, because this needs a part of the store that is damaged."

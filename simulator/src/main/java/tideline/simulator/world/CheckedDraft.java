@@ -1,0 +1,98 @@
+package tideline.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.clock.WallTime;
+import tideline.record.Edit;
+import tideline.record.Write;
+import tideline.record.origin.WritePreparer;
+import tideline.simulator.audit.ReadAudit;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.StoreContents;
+import tideline.simulator.model.Violation;
+import tideline.simulator.store.StampAudit;
+import tideline.store.api.Draft;
+import tideline.store.api.Store;
+import tideline.store.api.View;
+
+/** A shipped draft, whose writes must do what the edits would have done at the moment that it was made. */
+final class CheckedDraft implements Draft {
+    private final Supplier<StoreContents> shown;
+    private final Fleet fleet;
+    private final StampAudit stampAudit;
+    private final Lineage lineage;
+    private final String writer;
+    private final StoreContents seen;
+    private final List<Edit> edits = new ArrayList<>();
+    private final Draft draft;
+
+    CheckedDraft(
+            Store store,
+            Supplier<StoreContents> shown,
+            Fleet fleet,
+            StampAudit stampAudit,
+            Lineage lineage,
+            Function<View, List<Edit>> choose,
+            String writer,
+            long clock) {
+        this.shown = shown;
+        this.fleet = fleet;
+        this.stampAudit = stampAudit;
+        this.lineage = lineage;
+        this.writer = writer;
+        seen = shown.get();
+        draft = store.draft(
+                view -> {
+                    edits.addAll(choose.apply(view));
+                    return edits;
+                },
+                writer,
+                clock);
+    }
+
+    @Override
+    public Finished finish(Tag first, WallTime now) {
+        StoreContents before = shown.get();
+        before.writes()
+                .minus(seen.writes())
+                .numbers()
+                .mapToObj(fleet.ledger()::write)
+                .forEach(since -> Violation.unless(
+                        since.tag().clock() != first.clock()
+                                || edits.stream().noneMatch(edit -> edit.key().equals(since.key())),
+                        "%s overtook a draft for its record",
+                        since));
+        Finished finished = draft.finish(first, now);
+        List<Write> writes = finished.blocks().stream()
+                .flatMap(block -> block.writes().stream())
+                .toList();
+        List<Edit> copies = new ArrayList<>();
+        for (int i = 0; i < edits.size(); i++) {
+            while (first.tick() + copies.size() <= finished.tags().get(i).tick()) {
+                copies.add(edits.get(i));
+            }
+        }
+        List<Write> wanted = new WritePreparer(lineage, writer, seen::stateOf)
+                .prepare(copies, first, stampAudit.check(writes, before, now));
+        ReadAudit.requireSameEffect(writes, wanted, seen);
+        ReadAudit.requireSameEffect(writes, wanted, before);
+        fleet.ledger().propose(writes, writer, before.writes());
+        fleet.milestones().countIf(!before.writes().equals(seen.writes()), Milestone.WRITES_PASSED_A_DRAFT);
+        fleet.milestones().countIf(writes.size() > edits.size(), Milestone.DRAFT_CAME_IN_SHARES);
+        return finished;
+    }
+
+    @Override
+    public void show() {
+        draft.show();
+    }
+
+    @Override
+    public void close() {
+        draft.close();
+    }
+}

@@ -1,0 +1,33 @@
+package tideline.store.memtable;
+
+import java.util.HashMap;
+import java.util.Map;
+import tideline.record.Key;
+import tideline.record.origin.RecordEdits;
+import tideline.store.api.TooHeavyException;
+
+/** Counts the reading that one commit's edits need, before it is done, since all other writes wait for it. Thread-safe. */
+final class CommitWork {
+    /** To look up a field that an edit names takes about as long as to read so many bytes of its record. */
+    private static final int FIELD_BYTES = 64;
+
+    private final Map<Key, Long> weights = new HashMap<>();
+    private long leftBytes;
+
+    CommitWork(long maxBytes) {
+        leftBytes = maxBytes;
+    }
+
+    synchronized void add(RecordEdits record, long readBytes) {
+        long bytes = readBytes + FIELD_BYTES * record.fields();
+        weights.put(record.key(), bytes);
+        leftBytes -= bytes;
+        if (leftBytes < 0) {
+            throw refusal();
+        }
+    }
+
+    synchronized TooHeavyException refusal() {
+        return new TooHeavyException(new HashMap<>(weights));
+    }
+}
