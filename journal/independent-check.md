@@ -297,7 +297,7 @@ That includes `compacted_or_exact`, which failed above. The new five held too. N
 | `a_queue_at_an_unstated_rate` | Nobody has to tell a depot its link's rate (depot-link) | The proxies share 8 Mbit/s. Half of six trains must be current early, and none compacted or offline. |
 
 With the mends behind the first two taken out, and a depot that queues nobody, those three scenarios failed. The other two were not tried against a planted bug.
-`store-index-kills-the-dead` **escaped** the other three index scenarios as well, in one run of each. So the audit does not catch it.
+`store-index-kills-the-dead` **escaped** the other three index scenarios as well, in one run of each. So the audit did not catch it, until `indexes_built_in_slices_amid_patches` was added.
 
 **Not checked.** `--neighbour auto`. That a slow train ends up as a leaf, and the 3 s after which a fetcher counts as hung. The order of snapshots in a chain, and its 30 s. `unsent_writes` at a second depot that never had the writes.
 The 12 hours of an idle transfer, four leases to a name, the view's 10,000 names, the 4,096 messages of a window, and the bound on TCP's retransmissions. Loss of power, and every figure.

@@ -26,6 +26,12 @@ Damage that turns its format into another number still does, since that is how a
 **`SlowDepotTest`, `DepotLinkTest` and `FetcherTest` fail on other seeds.** They showed [faults of the scheduler](depot-link.md#faults-that-only-other-seeds-showed), and a train that gave up its snapshot to follow a neighbour
 whose log was too short, because a dialler's first map cannot say so (`FetcherTest.aTrainKeepsItsSnapshot…`). All are mended. `SlowDepotTest`'s depot was also, by chance, not always slow.
 
+**An index and a model disagreed twice in 13,700 queries, while writes went on.** No bug was found. That checker was not kept, but the guess was a record that changed and changed back, which a model cannot see if it goes by scans before and after.
+The audit's `indexed_answers_are_of_one_instant` holds each answer against one writer's whole history instead, on a depot and its train. In 13,851 answers every one was exactly that of some instant during the call. A model that goes by scans objected to 26 of those same answers.
+
+**The planted bug `store-index-kills-the-dead` escapes the audit.** It needs an index whose build takes three slices, and records that are changed twice before the build reaches them. No scenario's store was that large.
+`indexes_built_in_slices_amid_patches` has 560 MB on one core. With the bug planted all its 14 counts were wrong, and without it all were right.
+
 ## Not settled yet
 
 From 0b2edc2:
@@ -33,7 +39,6 @@ From 0b2edc2:
 - One of three chaos runs with a 3 MB log, chains of snapshots and busy cores was not current 90 s after healing.
 - `Ancestry` now adds only the clocks of known writers, but a member can still grow the lineage with those.
 - Each piece of a whole snapshot resends the whole lineage. A tail is never compacted, and may not fit the disk. The log's index takes heap for each segment, in no share.
-- An index and a model disagreed twice in 13,700 queries, while writes went on. The planted bug `store-index-kills-the-dead` escapes the audit.
 
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 
