@@ -31,6 +31,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. | L12 |
 | While some stamp is far ahead, a `latest` write to a damaged record gets 503. | W13 |
+| A heavy request has up to 32 MB of reading done twice. One that replaces over four million values holds up other writes for seconds, and its collections' indexes are built again. | C26, C28 |
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
 | A long queue at a full link moves towards equal shares. Beside a crowd of lagging live streams, backlogs take up to twice as much of it as before. | C3, C35 |

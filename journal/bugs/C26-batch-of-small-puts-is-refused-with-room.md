@@ -1,8 +1,8 @@
 # C26. A batch of under 1 MB gets 413 with the disk empty
 
-Status: open
+Status: partly mended
 
-Scripts: `batch-of-small-puts-is-refused-with-room`
+Scripts: `list-that-does-not-pack-is-refused`
 
 ## How it showed
 
@@ -10,17 +10,22 @@ A batch of under 1 MB gets 413 with the disk empty. `batch-of-small-puts-is-refu
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+A conflicting value must stay, so each put cannot use a tombstone for all fields, and must name the 500 others of the same write. That is five million tombstones, which were listed, and shown, from the heap.
 
 ## Mend
 
-Not mended, and no code was tried. The conflicting value must stay, so the put cannot use a tombstone for all fields, and must name the 500 others of the same write. That is five million tombstones, which `applyLocal` shows at one instant from memory.
-Sharing the lists of names between records would shrink the writes but not the tombstones, and so only moves the edge. Applying the batch in steps lets readers see half of it.
-It takes either a tombstone for "all fields but these", which older releases cannot read, or a local commit that is staged on disk and installed at once, as a snapshot is.
+Such a request is [drafted](C28-writes-to-a-huge-record-hold-up-all-others.md), and the draft keeps its lists in shares, in a scratch file (`WriteDraft`, `StoreDraft`). If they would not fit the heap, the commit makes them into blocks and
+store files a slice at a time (`StagedWrites`). It logs the blocks in one commit, and then ingests the files at one instant. So it is all or nothing both after a crash and to readers, and no format changes.
+
+**What is left.** The *packed* blocks are one commit of the log, which is written, and recovered, from the heap. A request still gets 413 if they exceed the `REPLACED` share, 255 MB by default. That takes names which do not pack, since those that records share are stored once a block.
+So does one edit that names fields with 16 million conflicting values in one record. The first needs a log commit that is streamed, which was not tried: the log's last sector was being changed at the same time, and an earlier release could not open such a log.
+Ingesting first and raising the log's cutoff, as for a snapshot, would have no limit, but would let one request cost every replica in the fleet a snapshot.
 
 ## Test
 
-None yet but its scripts.
+`TooMuchToReplaceIT` demanded the 413. It now demands that the batch is saved, is seen by an index, and survives a kill. `MergeModelTest.soTheyDoWhenWritesAreDrafted…` holds drafts in shares against the model.
+`simulate --store` shrinks the thresholds, so that its runs draft and stage under every fault, and `CheckedDraft` checks each.
+`batch-of-small-puts-is-refused-with-room` passes. So did its batch with the depot killed in the middle, which left none of it. Trains of 0b2edc2 and 85565ec then took it, and 0b2edc2 read the same digest from the depot's folder.
 
 ## Attack
 
@@ -28,4 +33,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Only for requests that used to be refused: other writes wait while the blocks and files are made, the store is flushed, and the indexes on those collections are built again. The lists take scratch space, about 20 bytes more than each name.

@@ -1,6 +1,6 @@
 # C28. One batch holds up every write for 32 to 47 s
 
-Status: partly mended
+Status: mended
 
 Scripts: `writes-to-a-huge-record-hold-up-all-others`
 
@@ -10,25 +10,26 @@ One batch holds up every write for 32 to 47 s. `writes-to-a-huge-record-hold-up-
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Writes were prepared on the commit lane, however much of their records that had to read.
 
 ## Mend
 
-`FieldBuckets` deals the record's entries to the batch's parts in one pass, so the record is no longer read for each part. The wait fell from 32 to 47 s to 12 s, on a busy machine, where the same batch with `latest` makes others wait 2.2 s.
+`FieldBuckets` deals the record's entries to the batch's parts in one pass, which brought the wait down to 12 s.
 
-**What is left.** The script still fails. A profile shows the rest to be work for each of the batch's 1.1 million fields, on the commit lane. A part with a put or a delete still reads the whole record.
-The root is that writes are prepared on that lane. To prepare elsewhere, the commit must know that the record has not changed since. `StoredRecord.isWithin`, given the map of the view that was used, tells that in one pass.
-The lists would be made with provisional ticks and renumbered at the commit, which falls back to today's way if the record or the clock has changed. This was not tried: it alters what a write replaces, so it wants a session's testing.
+A commit now weighs each record before it reads it, and gives up beyond 32 MB (`CommitWork`). The heaviest requests are then *drafted* on a lane of their own (`HeavyRequests`), with made-up ticks, and get their real ticks and stamps in a later commit.
+Until then, other local writes to the same records wait, since a clock's write must have seen its earlier ones. All other writes go on. A remote write that arrives meanwhile is concurrent, just as one that arrives during an fsync always was.
+Conditions are checked on the view that the draft is made from. If the clock is left meanwhile, the draft is made again.
 
 ## Test
 
-`RecordEditsTest.aRecordIsReadNoMoreOftenForManyPartsThanForTwo`, and `MergeModelTest`, which holds the parts against a model.
-The tests of the first mend were run on the code from before it, and failed.
+`HeavyWritesTest` has the order of answers, a clock that is left, and a power cut at every disk operation. It cannot be run without the mend, since it slows the new lane. See also [C26](C26-batch-of-small-puts-is-refused-with-room.md)'s tests, and `RecordEditsTest`.
+The script passes: on a busy machine a small write waited 2.3 s beside the batch with `keep`, and 3.6 s beside the same with `latest`.
 
 ## Attack
 
-Six wide patches in one batch, to a record with 21,000 conflicts, gave the same values and conflicts as the same patches sent one by one. The wait that is left was not measured again.
+Of the first mend: six wide patches in one batch, to a record with 21,000 conflicts, gave the same values and conflicts as the same patches sent one by one.
 
 ## Cost
 
+A request that turns out to be heavy has up to 32 MB of reading done twice, and heavy requests go one group at a time. Others still wait while a large request is packed, logged and shown, as they do with `latest`.
 Up to 80 bytes for each field of a wide batch, while it is prepared.

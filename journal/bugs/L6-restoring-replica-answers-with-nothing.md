@@ -27,7 +27,7 @@ The tests of the first mend were run on the code from before it, and failed.
 
 ## Attack
 
-On a wiped train, the read routes, HEAD, `wait_for` with its own tag, a patched and a deleted record, conditions in a batch, and the commands with and without `--allow-partial` were tried. All answered as rule 1 says. A partial backup came up as restoring once it was restored. Nothing was found.
+On a wiped train, the read routes, HEAD, `wait_for` with its own tag, a patched and a deleted record, conditions in a batch, and the commands with and without `--allow-partial` were tried. All answered as rule 1 says. A partial backup came up as restoring once it was restored. A record that was put again kept its old place among the 10,000, and so could get 503 at once. That is mended.
 
 ## Cost
 

@@ -26,6 +26,8 @@ The tests of the first mend were run on the code from before it, and failed.
 ## Attack
 
 An empty `If-Match`, an empty `--if-match` and a repeated key were all refused. But `"if_match":null` in a batch made no condition, and overwrote the record. That was mended and rechecked, and the commands of 0b2edc2 still write. The clients' own checks were only read.
+Later, a condition on an index and `"op":null` in an import were found to be dropped too, and are now refused (`ConditionalWritesTest.aConditionOnAnIndex…`, `CommandLineIT`).
+`If-Unmodified-Since` and the body of a delete are still ignored: RFC 9110 asks that of the first where there is no date of change, and gives the second no meaning.
 
 ## Cost
 

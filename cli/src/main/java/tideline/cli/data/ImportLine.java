@@ -35,6 +35,9 @@ record ImportLine(Edit edit, boolean hasConflicts) {
         if (members.get("if_match") instanceof Json condition && condition.equals(NULL)) {
             throw new IllegalArgumentException("\"if_match\" is null. Only `get` gives a record's ETag");
         }
+        if (NULL.equals(members.get("op"))) {
+            throw new IllegalArgumentException("\"op\" is null. Leave it out for a put");
+        }
         members.values().removeIf(NULL::equals);
         if (!(string(members, "collection") instanceof String collection)
                 || !(string(members, "id") instanceof String id)) {

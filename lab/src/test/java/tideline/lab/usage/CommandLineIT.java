@@ -192,6 +192,7 @@ class CommandLineIT {
                 "\"Op\":\"patch\"",
                 "\"op\":0",
                 "\"if_match\":null",
+                "\"op\":null",
                 "\"if_match\":\"x\",\"if_match\":null"
             })
     void anImportRefusesALineThatItDoesNotUnderstand(String member) throws Exception {

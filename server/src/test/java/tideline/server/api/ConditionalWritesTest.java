@@ -188,4 +188,11 @@ class ConditionalWritesTest {
         assertEquals("0", copy.header("Tideline-Keys-Kept-Millis"));
         assertTrue(Long.parseLong(fresh.header("Tideline-Keys-Kept-Millis")) > 0);
     }
+
+    @Test
+    void aConditionOnAnIndexIsNotPassedOver() throws Exception {
+        depot.call("PUT", "/v1/indexes/c/i", "{\"fields\":[\"a\"]}", "If-None-Match", "*")
+                .expect(400);
+        depot.call("DELETE", "/v1/indexes/c/i", "", "If-Match", "*").expect(400);
+    }
 }

@@ -13,9 +13,11 @@ import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Precondition;
 import tideline.server.api.call.Call;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.records.RecordWrites;
+import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
 
@@ -69,6 +71,9 @@ public record IndexCalls(QueryEngine engine, RecordWrites writes) {
     }
 
     private static Key key(Call call) {
+        if (!(call.precondition() instanceof Precondition.None)) {
+            throw Problem.badRequest("An index has no ETag, so it cannot be defined or dropped on a condition.");
+        }
         return IndexDefinition.keyOf(
                 call.target().path().get(2), call.target().path().get(3));
     }

@@ -38,7 +38,7 @@ import tideline.record.entry.StoredRecord;
  * </pre>
  */
 public final class PutsWhileRestoring {
-    /** Some hundreds of kilobytes, and a few megabytes if every id is as long as can be. The oldest give way. */
+    /** Some hundreds of kilobytes, and a few megabytes if every id is as long as can be. The least lately put give way. */
     private static final int MAX_KEYS = 10_000;
 
     /** Beyond this the file is written anew, with only what is still remembered. */
@@ -83,7 +83,7 @@ public final class PutsWhileRestoring {
         }
         Tag first = tags.getFirst();
         List<Key> added = edits.stream()
-                .filter(edit -> edit.op() == Op.PUT && !keys.contains(edit.key()))
+                .filter(edit -> edit.op() == Op.PUT)
                 .map(Edit::key)
                 .toList();
         if (added.isEmpty() && first.tick() >= firstTicks.getOrDefault(first.clock(), Long.MAX_VALUE)) {
@@ -133,7 +133,7 @@ public final class PutsWhileRestoring {
 
     private void remember(List<Tag> firsts, List<Key> added) {
         firsts.forEach(first -> firstTicks.merge(first.clock(), first.tick(), Math::min));
-        keys.addAll(added);
+        added.forEach(keys::addLast);
         while (keys.size() > MAX_KEYS) {
             keys.removeFirst();
         }
