@@ -18,8 +18,10 @@ As above, from reading the source at 0b2edc2.
 **The stamp stays in its record.** While the store's highest stamp is over a minute ahead, a write reads its record and outranks only that (`StampChooser`). What a `latest` write hides stays in its record for good, so the record is enough.
 A clock must remember the stamps that it gave in such records. After 65,536 of them the writer opens another clock.
 
-**That record is not spoilt for good either.** Counting on from such a stamp lets the replica that wrote most win. So a write puts its own time into the low bits of a span just above the stamp (`Stamps.nextAfterFarAhead`),
-and all who have seen it are ranked by time again. The first such step may be of hours, so it takes a stamp that is over a day ahead, and a clock that another has agreed with since the process started.
+**That record is not spoilt for good either.** Counting on from such a stamp lets the replica that wrote most win. So a write takes the next stamp whose low 31 bits are its own time in milliseconds (`Stamps.nextAfterFarAhead`),
+and all who have seen it are ranked by time again. That is a step of at most 33 s, which is all the harm that it can do if it is the writer's clock that is wrong.
+Those bits wrap every 25 days, so two writes that are an hour apart are still ranked wrongly one time in 600, if the record has had no such write for that long. Each further write in one millisecond counts as a millisecond later.
+A wider span was tried first. It did not wrap, but its step was of hours, and so could not be taken for a stamp that was under a day ahead, or by a train that had restarted in a tunnel.
 
 **A record that cannot be read gets 503,** while some stamp is far ahead. It used to get the highest stamp, and so beat later writes. A stamp from the wall clock would silently lose if that record is one of those ahead, and only the record can say.
 
@@ -29,16 +31,18 @@ and tells its trains (`FleetTime`, [the protocol](../../docs/protocol.md#heartbe
 **What is left cannot be mended.** Take a depot and one train, both started afresh, whose clocks differ by an hour. If the train is slow it must follow, or it loses to older readings. If the depot is ahead it must not.
 Every clock reading, message and file is the same in the two cases, but for a shift of true time that neither can see, so any rule is wrong in one. A jump of the wall clock decides nothing, since a clock that is put right jumps too. Nor does the time of the last save.
 The same holds if most clocks are wrong alike. The rule chosen bounds the harm: on one depot's word a train moves by at most a day, so nothing is spoilt for longer, and beyond that only a wrong clock's own writes can lose.
-A write that was made before its writer had seen a stamp from far ahead also loses to it, as it must if stamps are to rank writes the same everywhere.
+In the records that a wrong clock wrote to, ranking is as good as above and no better. A write that was made before its writer had seen a stamp from far ahead also loses to it, as it must if stamps are to rank writes the same everywhere.
 
 ## Test
 
 `WrongWallClockTest` has a case for each rule but the 503, which is in `StoreFaultTest`, and the new clock after 65,536 records, in `LiveValueCacheTest`. `StampAudit` knows every stamp exactly, in all simulated runs.
+The three cases of a depot that is ahead and writes, that of the very record, and that of the 503 fail at 85565ec.
 The script as it was, with a depot ten years ahead and two trains, passes with and without its write. So do both modes of `one-wrong-clock-breaks-latest-for-good`, and a train that is two minutes slow still wins. The script now shows what is left.
 
 ## Attack
 
 Of the first mends: random writes of every kind, with one clock ten years ahead, ended the same on this build, 0b2edc2 and 0.1.0, by delta and by snapshot. One mend made a slow train lose to an older reading, and the next let a depot that is ahead spoil its trains' stamps. The vote answers both.
+The votes held with a depot an hour and ten years ahead, and with its clock put right in place. The first ranking by time failed in the two cases named above, which are mended.
 
 ## Cost
 

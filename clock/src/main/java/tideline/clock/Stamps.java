@@ -19,13 +19,11 @@ public final class Stamps {
 
     private static final long LAST = Long.MAX_VALUE - 1;
 
-    /** So many stamps are under 19 hours' worth, and are enough to give one to each millisecond until 2109. */
-    private static final long SPAN = 1L << 42;
+    /** So many stamps are 33 seconds' worth, and are enough to give one to each millisecond of 25 days. */
+    private static final long SPAN = 1L << 31;
 
-    private static final long DAY_MILLIS = 86_400_000;
-
-    /** A minute's worth of stamps. */
-    private static final long SMALL_STEP = 60_000L << COUNTER_BITS;
+    /** A writer that is no further behind the last one in a record counts on, and opens no new span. */
+    private static final long MOST_LAG_MILLIS = 300_000;
 
     private Stamps() {}
 
@@ -36,19 +34,13 @@ public final class Stamps {
 
     /**
      * The stamp for a write that must outrank one from far ahead. If each just counted on from it, the replica that wrote
-     * most would win, until the wall clocks got there. So the time goes into the low bits of a span just above it, where
-     * all who have seen that stamp, or one made from it, are ranked by time again.
+     * most would win, until the wall clocks got there. So it is the next stamp whose low bits are the time, and all who have
+     * seen that stamp, or one made from it, are ranked by time again. The step is small, in case it is this clock that is wrong.
      */
     public static long nextAfterFarAhead(long ahead, WallTime now) {
-        if (isReserved(plus(ahead, 2 * SPAN))) {
-            return plus(ahead, 1);
-        }
-        long timed = ahead - ahead % SPAN + Math.clamp(now.millis(), 0, SPAN - 1);
-        // Within a day, this clock is only a little behind the one that used the span last.
-        timed += timed + DAY_MILLIS < ahead ? SPAN : 0;
-        // If it is this clock that is wrong, a step of hours would put an honest record ahead.
-        boolean isSafe = timed - ahead < SMALL_STEP || (now.isWitnessed() && millis(ahead) - DAY_MILLIS > now.millis());
-        return Math.max(ahead + 1, isSafe ? timed : 0);
+        long step = Math.floorMod(now.millis() - ahead, SPAN);
+        boolean countsOn = step == 0 || step >= SPAN - MOST_LAG_MILLIS || isReserved(plus(ahead, step));
+        return plus(ahead, countsOn ? 1 : step);
     }
 
     /** Always legal, so that no stamp can make a later write fail. */

@@ -1,11 +1,7 @@
 package tideline.clock;
 
-/**
- * The time that a write is stamped with.
- *
- * @param isWitnessed whether another machine's clock has agreed with it
- */
-public record WallTime(long millis, boolean isWitnessed) {
+/** The time that a write is stamped with. */
+public record WallTime(long millis) {
     /** Beyond this, a difference is no ordinary one between wall clocks. */
     private static final long MOST_AHEAD_MILLIS = 60_000;
 

@@ -123,7 +123,7 @@ public final class TestReplica implements AutoCloseable {
 
     private List<Write> finish(Draft draft, long wallMillis) {
         openClock();
-        List<Write> writes = draft.finish(next, new WallTime(wallMillis, false)).blocks().stream()
+        List<Write> writes = draft.finish(next, new WallTime(wallMillis)).blocks().stream()
                 .flatMap(block -> block.writes().stream())
                 .toList();
         note(writes);

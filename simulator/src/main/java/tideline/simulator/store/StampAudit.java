@@ -14,9 +14,8 @@ import tideline.simulator.model.Violation;
 
 /** Knows the one stamp that each of a store's own writes may have. It shares no code with what chooses them. */
 public final class StampAudit {
-    private static final long SPAN = 1L << 42;
+    private static final long SPAN = 1L << 31;
     private static final long MINUTE_MILLIS = 60_000;
-    private static final long DAY_MILLIS = 86_400_000;
 
     private final Ledger ledger;
     private final boolean mayHoldGarbage;
@@ -79,13 +78,8 @@ public final class StampAudit {
         if (held <= last || !isFarAhead(held, now)) {
             return Stamps.next(Math.max(last, held), now.millis());
         }
-        long timed = Math.ceilDiv(held - DAY_MILLIS - now.millis(), SPAN) * SPAN + now.millis();
-        timed = Math.max(timed, held / SPAN * SPAN + now.millis());
-        boolean mayLeap = now.isWitnessed() && Stamps.millis(held) - now.millis() > DAY_MILLIS;
-        boolean isTimed = timed > held
-                && (mayLeap || Stamps.millis(timed - held) < MINUTE_MILLIS)
-                && !Stamps.isReserved(Stamps.plus(held, 2 * SPAN));
-        return isTimed ? timed : Stamps.plus(held, 1);
+        long timed = Math.ceilDiv(held - 5 * MINUTE_MILLIS - now.millis(), SPAN) * SPAN + now.millis();
+        return timed > held && !Stamps.isReserved(timed) ? timed : Stamps.plus(held, 1);
     }
 
     private static boolean isFarAhead(long stamp, WallTime now) {

@@ -51,7 +51,7 @@ public interface Store extends AutoCloseable {
 
     /** For edits without preconditions. */
     default List<Write> prepare(List<Edit> edits, String writer, Tag first, long wallMillis) {
-        return prepare(_ -> edits, writer, first, new WallTime(wallMillis, false));
+        return prepare(_ -> edits, writer, first, new WallTime(wallMillis));
     }
 
     /**

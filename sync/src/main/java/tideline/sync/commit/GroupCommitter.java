@@ -13,6 +13,7 @@ import tideline.record.Edit;
 import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.TooHeavyException;
+import tideline.store.api.View;
 import tideline.sync.commit.HeavyRequests.Drafted;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
@@ -241,8 +242,15 @@ public final class GroupCommitter {
         return new LogWriter.Moment(
                 env.loop().wallMillis(),
                 env.nowMillis(),
-                env.fleetTime().stampTime(env.counters().highestStampReceived),
+                env.fleetTime().stampTime(this::highestStamp),
                 env.host().random().nextLong());
+    }
+
+    /** The count of what has come knows nothing of snapshots, or of earlier runs. */
+    private long highestStamp() {
+        try (View view = env.store().view()) {
+            return Math.max(view.highestStamp(), env.counters().highestStampReceived);
+        }
     }
 
     private boolean areCopiesDue() {

@@ -2,6 +2,7 @@ package tideline.sync.host;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Stamps;
@@ -37,6 +38,8 @@ public final class FleetTime {
      * @param wasAhead of this wall clock. One that agreed with it must not undo its being put right in a tunnel.
      */
     private record Reading(long offsetMillis, boolean isAgreed, boolean wasAhead) {}
+
+    public record Word(long wallMillis, boolean isAgreed) {}
 
     private record Vote(long offsetMillis, long heardMillis) {}
 
@@ -76,21 +79,20 @@ public final class FleetTime {
     }
 
     /** What a depot has to tell a train whose clock is so far ahead of its own, beyond what a heartbeat says. Null if nothing. */
-    public @Nullable WallTime wordFor(long skewMillis) {
+    public @Nullable Word wordFor(long skewMillis) {
         return reading != null
                         && (Math.abs(leadOf(reading)) >= AGREE_WITHIN_MILLIS || skewMillis <= -AGREE_WITHIN_MILLIS)
-                ? new WallTime(loop.nowMillis() + reading.offsetMillis(), reading.isAgreed())
+                ? new Word(loop.nowMillis() + reading.offsetMillis(), reading.isAgreed())
                 : null;
     }
 
     /** @param highestStamp of the writes that have come. The peers may all be wrong, so their word alone moves nothing. */
-    public WallTime stampTime(long highestStamp) {
+    public WallTime stampTime(LongSupplier highestStamp) {
         if (reading == null || !reading.wasAhead() || leadOf(reading) < AGREE_WITHIN_MILLIS) {
-            return new WallTime(loop.wallMillis(), reading != null && Math.abs(leadOf(reading)) < AGREE_WITHIN_MILLIS);
+            return new WallTime(loop.wallMillis());
         }
-        long fleetMillis = loop.nowMillis() + reading.offsetMillis();
-        long millis = Math.max(loop.wallMillis(), Math.min(fleetMillis, Stamps.millis(highestStamp)));
-        return new WallTime(millis, reading.isAgreed() && millis == fleetMillis);
+        long borneOut = Math.min(loop.nowMillis() + reading.offsetMillis(), Stamps.millis(highestStamp.getAsLong()));
+        return new WallTime(Math.max(loop.wallMillis(), borneOut));
     }
 
     /** With no one largest group, only a depot whose own clock is impossible takes another's, and then the earliest. */

@@ -1,7 +1,6 @@
 package tideline.sync.link;
 
 import org.jspecify.annotations.Nullable;
-import tideline.clock.WallTime;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FleetTime;
 import tideline.sync.wire.Message.FleetClock;
@@ -36,8 +35,8 @@ final class TimeExchange {
 
     /** Just before each heartbeat to a train. While all clocks agree, nothing is sent. */
     void tellTrain() {
-        if (link.canTake(FleetClock.class) && env.fleetTime().wordFor(skewMillis) instanceof WallTime time) {
-            link.send(new FleetClock(time.millis(), time.isWitnessed()));
+        if (link.canTake(FleetClock.class) && env.fleetTime().wordFor(skewMillis) instanceof FleetTime.Word said) {
+            link.send(new FleetClock(said.wallMillis(), said.isAgreed()));
         }
     }
 }

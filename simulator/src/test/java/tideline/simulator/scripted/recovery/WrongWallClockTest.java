@@ -159,6 +159,24 @@ class WrongWallClockTest extends Script {
         assertEquals(List.of(Field.of("um", "900")), read(train, "spoilt").body());
     }
 
+    @RepeatedTest(SEEDS)
+    void soItDoesIfThatWasAnHourAheadAndTheNewerWriterHasRestartedInATunnel() {
+        train.jumpWallClock(3_600_000);
+        save(train, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
+        train.jumpWallClock(-3_600_000);
+        finish();
+        fleet.network().isolate(train);
+        train.kill();
+        train.start();
+        for (int n = 0; n < 5; n++) {
+            save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "100"));
+        }
+        fleet.runFor(ofSeconds(3));
+        save(train, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "900"));
+        finish();
+        assertEquals(List.of(Field.of("um", "900")), read(depot, "spoilt").body());
+    }
+
     private void letDepotWriteFromAhead(long millis) {
         depot.jumpWallClock(millis);
         save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
