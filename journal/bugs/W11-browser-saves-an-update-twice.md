@@ -29,8 +29,9 @@ The two pages use no key: their writes are conditional, and they no longer say "
 ## Attack
 
 Sixteen copies at once of one conditional write got one tag, the same key with other edits made a new write, and after keys had given way the refusal said so. No browser was used. That a copy was saved again across a restart, or was reported as refused after a 401, has been mended since.
+Then 24 rounds of kills, full disks and failed writes, with 4,939 resent keys, were exact. A copy was still saved after a log was set aside, after damage to an earlier receipt, and after 45 full batches. All three are mended.
 
 ## Cost
 
-Up to 3 MB of heap and 1.5 MB of disk, in two new files that earlier releases ignore. A commit in which some request has a key takes two fsyncs, and every write of `client-js` has one.
-A copy is a new write if 10,000 other keys came between the two, or the log's folder was lost.
+Up to 4 MB of heap and 1.5 MB of disk, in two new files that earlier releases ignore. A commit in which some request has a key takes two fsyncs, and every write of `client-js` has one.
+A copy is a new write if 10,000 other keys came between the two, or its own receipt was damaged, or the disk was lost.

@@ -1,5 +1,7 @@
 package tideline.base.disk;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
@@ -27,6 +29,21 @@ public final class FramedFile implements AutoCloseable {
     /** Where the frame after this one starts. */
     public static long offsetAfter(long offset, byte[] frame) {
         return offset + HEADER_BYTES + frame.length;
+    }
+
+    /** For a file that has been read whole. Null if no sound frame starts there. */
+    public static byte @Nullable [] frameAt(byte[] contents, int offset) {
+        int from = offset + HEADER_BYTES;
+        if (from >= contents.length) {
+            return null;
+        }
+        ByteReader header = new ByteReader(contents, offset, HEADER_BYTES);
+        int length = header.fixedInt();
+        return length > 0
+                        && length <= contents.length - from
+                        && header.fixedInt() == Checksums.of(contents, from, from + length)
+                ? Arrays.copyOfRange(contents, from, from + length)
+                : null;
     }
 
     /** @param frame at least one byte */

@@ -12,6 +12,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
+import tideline.sync.commit.ReceiptFile;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -103,7 +104,7 @@ public final class Quarantine {
         return logDisks().stream().map(disk -> new SalvagedLog(disk, hasStore)).toList();
     }
 
-    /** Hands a log that has not begun what its predecessor knew of the fleet and of the lineage. */
+    /** Hands a log that has not begun what its predecessor knew of the fleet, of the lineage and of requests' keys. */
     public void bequeath(Disk log) {
         List<Disk> predecessors = logDisks();
         if (predecessors.isEmpty() || Log.exists(log)) {
@@ -113,6 +114,7 @@ public final class Quarantine {
             metadata.afterDamage().save(log);
         }
         new SalvagedLog(predecessors.getLast()).passLineageTo(log);
+        ReceiptFile.copy(predecessors.getLast(), log);
     }
 
     /** Deletes everything, unless a log here still has writes that this disk or every other lacks. Returns whether it is empty. */

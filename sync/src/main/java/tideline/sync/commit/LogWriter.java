@@ -235,11 +235,11 @@ final class LogWriter {
         }
     }
 
-    private static List<ReceiptFile.Receipt> receiptsOf(List<ClientRequest> requests, List<WriteOutcome> answers) {
-        List<ReceiptFile.Receipt> made = new ArrayList<>();
+    private static List<Receipt> receiptsOf(List<ClientRequest> requests, List<WriteOutcome> answers) {
+        List<Receipt> made = new ArrayList<>();
         for (int i = 0; i < requests.size(); i++) {
             if (requests.get(i).key() instanceof String key && answers.get(i) instanceof WriteOutcome.Saved(var tags)) {
-                made.add(new ReceiptFile.Receipt(key, tags));
+                made.add(Receipt.of(key, tags));
             }
         }
         return made;

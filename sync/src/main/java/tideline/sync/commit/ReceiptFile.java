@@ -1,14 +1,13 @@
 package tideline.sync.commit;
 
-import java.util.ArrayList;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
-import tideline.clock.Tag;
+import tideline.sync.host.DiskRoom;
 
 /**
  * The tags that the latest requests with a key were given, so that a copy which comes after a crash is not saved again.
@@ -16,38 +15,16 @@ import tideline.clock.Tag;
  * <p>A receipt is durable before its writes are logged. So it only counts if its tags are held: a crash ends the clock,
  * and a commit that fails without one has its receipts cut off before its ticks are used again. On the commit lane.
  *
- * <pre>frame, for each commit: list of (key | clock (8) | list of steps from tick to tick)</pre>
+ * <pre>frame, for each commit: list of (key | clock (8) | list of runs of ticks)</pre>
  */
 public final class ReceiptFile {
     private static final String NEWER = "receipts";
     private static final String OLDER = "receipts-older";
 
     /** Over 10,000 requests. */
-    private static final int FULL_BYTES = 704 << 10;
+    private static final int FULL_BYTES = 768 << 10;
 
-    private static final int MOST_FRAME_BYTES = 8 << 20;
     private static final long UNREAD = -1;
-
-    /** @param tags of one clock, in order, and at least one */
-    public record Receipt(String key, List<Tag> tags) {
-        private void writeTo(ByteWriter out) {
-            out.string(key).fixedLong(tags.getFirst().clock()).varLong(tags.size());
-            for (int i = 0; i < tags.size(); i++) {
-                out.varLong(tags.get(i).tick() - (i == 0 ? 0 : tags.get(i - 1).tick()));
-            }
-        }
-
-        private static Receipt readFrom(ByteReader in) {
-            String key = in.string();
-            long clock = in.fixedLong();
-            List<Tag> tags = new ArrayList<>();
-            for (long left = in.varLong(), tick = 0; left > 0; left--) {
-                tick += in.varLong();
-                tags.add(new Tag(clock, tick));
-            }
-            return new Receipt(key, tags);
-        }
-    }
 
     private final Disk disk;
 
@@ -68,11 +45,37 @@ public final class ReceiptFile {
         read(disk, NEWER, each);
     }
 
+    /** For a log that takes the place of a damaged one, whose writes may well come back. */
+    public static void copy(Disk from, Disk to) {
+        for (String name : List.of(OLDER, NEWER)) {
+            if (from.readIfAble(name) instanceof byte[] contents) {
+                DiskRoom.suffices(() -> to.replace(name, contents));
+            }
+        }
+    }
+
     /** Before each commit that has local writes, whether or not it has receipts. */
     void write(List<Receipt> receipts) {
         if (receipts.isEmpty() && !hasUnkept) {
             return;
         }
+        try {
+            append(receipts);
+        } catch (UncheckedIOException _) {
+            // A bad sector here must not stop the replica at every such write.
+            disk.delete(NEWER);
+            keptEnd = 0;
+            append(receipts);
+        }
+    }
+
+    /** The writes of the receipts that were last written have been logged. */
+    void keep() {
+        keptEnd = hasUnkept ? writtenEnd : keptEnd;
+        hasUnkept = false;
+    }
+
+    private void append(List<Receipt> receipts) {
         if (keptEnd == UNREAD) {
             keptEnd = read(disk, NEWER, _ -> {});
         }
@@ -95,24 +98,16 @@ public final class ReceiptFile {
         }
     }
 
-    /** The writes of the receipts that were last written have been logged. */
-    void keep() {
-        keptEnd = hasUnkept ? writtenEnd : keptEnd;
-        hasUnkept = false;
-    }
-
-    /** Returns where the sound frames end. */
+    /** Returns where the last sound frame ends. Damage costs only the knowing of the copies whose frames it hit. */
     private static long read(Disk disk, String name, Consumer<Receipt> each) {
         long end = 0;
-        if (disk.openToRead(name) instanceof Disk.File opened) {
-            try (FramedFile file = new FramedFile(opened)) {
-                while (end < opened.size()) {
-                    byte[] frame = file.read(end, MOST_FRAME_BYTES);
+        if (disk.readIfAble(name) instanceof byte[] contents) {
+            for (int at = 0; at < contents.length; at++) {
+                if (FramedFile.frameAt(contents, at) instanceof byte[] frame) {
                     new ByteReader(frame).list(Receipt::readFrom).forEach(each);
-                    end = FramedFile.offsetAfter(end, frame);
+                    end = FramedFile.offsetAfter(at, frame);
+                    at = (int) end - 1;
                 }
-            } catch (MalformedException _) {
-                // A torn end was never logged. Damage costs only the knowing of a copy.
             }
         }
         return end;

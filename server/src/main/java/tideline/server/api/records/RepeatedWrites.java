@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +23,7 @@ import tideline.record.Field;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
+import tideline.sync.commit.Receipt;
 import tideline.sync.commit.ReceiptFile;
 import tideline.sync.model.ReplicaState;
 
@@ -39,9 +39,10 @@ public final class RepeatedWrites {
     public static final String KEY_HEADER = "Idempotency-Key";
     public static final String KEPT_HEADER = "Tideline-Keys-Kept-Millis";
 
-    private static final int MAX_BYTES = 3 << 20;
-    private static final int BYTES_PER_KEY = 300;
+    private static final int MAX_BYTES = 4 << 20;
+    private static final int BYTES_PER_KEY = 360;
 
+    private static final int BYTES_PER_RUN = 40;
     private static final int KEY_HASH_CHARS = 16;
 
     interface Saving {
@@ -53,20 +54,15 @@ public final class RepeatedWrites {
         Response run() throws IOException;
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Receipt(long clock, long[] ticks, long savedNanos) {
-        List<Tag> tags() {
-            return Arrays.stream(ticks).mapToObj(tick -> new Tag(clock, tick)).toList();
-        }
-
+    private record Kept(Receipt receipt, long savedNanos) {
         int heapBytes() {
-            return BYTES_PER_KEY + Long.BYTES * ticks.length;
+            return BYTES_PER_KEY + BYTES_PER_RUN * receipt.runs().size();
         }
     }
 
     private final BlockingReplica replica;
     private final Map<String, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
-    private final SequencedMap<String, Receipt> receipts = new LinkedHashMap<>();
+    private final SequencedMap<String, Kept> receipts = new LinkedHashMap<>();
 
     /** How many receipts, and requests that are being served, have each hash of a key. */
     private final Map<String, Integer> uses = new ConcurrentHashMap<>();
@@ -76,7 +72,7 @@ public final class RepeatedWrites {
 
     public RepeatedWrites(BlockingReplica replica) {
         this.replica = replica;
-        ReceiptFile.read(replica.storage().disk(), receipt -> remember(receipt.key(), receipt.tags()));
+        ReceiptFile.read(replica.storage().disk(), this::remember);
     }
 
     /**
@@ -111,9 +107,12 @@ public final class RepeatedWrites {
             twin.join();
         }
         try {
-            return receiptOf(identity) instanceof Receipt earlier && wasLogged(earlier)
-                    ? earlier.tags()
-                    : remember(identity, saving.run(identity));
+            if (receiptOf(identity) instanceof Receipt earlier && wasLogged(earlier)) {
+                return earlier.tags();
+            }
+            List<Tag> tags = saving.run(identity);
+            remember(Receipt.of(identity, tags));
+            return tags;
         } finally {
             underWay.remove(identity);
             over.complete(true);
@@ -125,7 +124,7 @@ public final class RepeatedWrites {
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         var held = new CausalContext(
                 replica.storage().lineage(), replica.storage().store().applied());
-        boolean isHeld = held.covers(receipt.clock(), receipt.ticks()[receipt.ticks().length - 1]);
+        boolean isHeld = held.covers(receipt.lastTag());
         if (!isHeld && isRestoring) {
             throw Problem.unavailable("This replica is restoring, and cannot tell yet whether it had saved this.");
         }
@@ -143,25 +142,24 @@ public final class RepeatedWrites {
     }
 
     private synchronized @Nullable Receipt receiptOf(String identity) {
-        return receipts.get(identity);
+        return receipts.get(identity) instanceof Kept kept ? kept.receipt() : null;
     }
 
-    private synchronized List<Tag> remember(String identity, List<Tag> tags) {
-        long[] ticks = tags.stream().mapToLong(Tag::tick).toArray();
-        var receipt = new Receipt(tags.getFirst().clock(), ticks, System.nanoTime());
+    private synchronized void remember(Receipt receipt) {
+        String identity = receipt.key();
+        var kept = new Kept(receipt, System.nanoTime());
         uses.merge(identity.substring(0, KEY_HASH_CHARS), 1, Integer::sum);
         forget(identity);
-        receipts.put(identity, receipt);
-        heapBytes += receipt.heapBytes();
+        receipts.put(identity, kept);
+        heapBytes += kept.heapBytes();
         while (heapBytes > MAX_BYTES) {
             keptSinceNanos = receipts.firstEntry().getValue().savedNanos();
             forget(receipts.firstEntry().getKey());
         }
-        return tags;
     }
 
     private void forget(String identity) {
-        if (receipts.remove(identity) instanceof Receipt gone) {
+        if (receipts.remove(identity) instanceof Kept gone) {
             heapBytes -= gone.heapBytes();
             release(identity.substring(0, KEY_HASH_CHARS));
         }

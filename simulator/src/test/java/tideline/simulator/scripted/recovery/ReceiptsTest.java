@@ -51,6 +51,21 @@ class ReceiptsTest extends Script {
         requireReceiptsToBeTrueAfterAPowerCut();
     }
 
+    @RepeatedTest(1)
+    void damageToOneReceiptCostsNoOther() {
+        begin();
+        for (String key : List.of("first", "second")) {
+            outcomes.clear();
+            send(key);
+            fleet.runUntil(() -> !outcomes.isEmpty());
+        }
+        depot.disk().flipBit("receipts", 2);
+
+        List<String> keys = new ArrayList<>();
+        ReceiptFile.read(depot.disk(), receipt -> keys.add(receipt.key()));
+        assertEquals(List.of("second"), keys);
+    }
+
     private void begin() {
         startAfresh();
         outcomes.clear();

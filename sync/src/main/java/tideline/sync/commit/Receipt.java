@@ -1,0 +1,45 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.Tag;
+
+/** The tags that one request was given. Nearly always they are one run of ticks, however many they are. */
+public record Receipt(String key, long clock, List<Run> runs) {
+    /** @param last inclusive */
+    public record Run(long first, long last) {}
+
+    /** @param tags of one clock, in order, and at least one */
+    public static Receipt of(String key, List<Tag> tags) {
+        List<Run> runs = new ArrayList<>(1);
+        for (Tag tag : tags) {
+            boolean goesOn = !runs.isEmpty() && runs.getLast().last() + 1 == tag.tick();
+            runs.add(new Run(goesOn ? runs.removeLast().first() : tag.tick(), tag.tick()));
+        }
+        return new Receipt(key, tags.getFirst().clock(), List.copyOf(runs));
+    }
+
+    public List<Tag> tags() {
+        return runs.stream()
+                .flatMapToLong(run -> LongStream.rangeClosed(run.first(), run.last()))
+                .mapToObj(tick -> new Tag(clock, tick))
+                .toList();
+    }
+
+    public Tag lastTag() {
+        return new Tag(clock, runs.getLast().last());
+    }
+
+    void writeTo(ByteWriter out) {
+        out.string(key)
+                .fixedLong(clock)
+                .list(runs, (run, _) -> out.varLong(run.first()).varLong(run.last()));
+    }
+
+    static Receipt readFrom(ByteReader in) {
+        return new Receipt(in.string(), in.fixedLong(), in.list(_ -> new Run(in.tick(), in.tick())));
+    }
+}
