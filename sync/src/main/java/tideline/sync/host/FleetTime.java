@@ -86,12 +86,13 @@ public final class FleetTime {
                 : null;
     }
 
-    /** @param highestStamp of the writes that have come. The peers may all be wrong, so their word alone moves nothing. */
+    /** @param highestStamp of the writes that have come. One clock's word moves nothing that no stamp bears out. */
     public WallTime stampTime(LongSupplier highestStamp) {
         if (reading == null || !reading.wasAhead() || leadOf(reading) < AGREE_WITHIN_MILLIS) {
             return new WallTime(loop.wallMillis());
         }
-        long borneOut = Math.min(loop.nowMillis() + reading.offsetMillis(), Stamps.millis(highestStamp.getAsLong()));
+        long millis = loop.nowMillis() + reading.offsetMillis();
+        long borneOut = reading.isAgreed() ? millis : Math.min(millis, Stamps.millis(highestStamp.getAsLong()));
         return new WallTime(Math.max(loop.wallMillis(), borneOut));
     }
 

@@ -177,6 +177,16 @@ class WrongWallClockTest extends Script {
         assertEquals(List.of(Field.of("um", "900")), read(depot, "spoilt").body());
     }
 
+    @RepeatedTest(SEEDS)
+    void aSlowTrainGoesByTheAgreedTimeThoughNoStampBearsItOut() {
+        Machine slow = fleet.addTrain("slow", "depot-1");
+        slow.jumpWallClock(-120_000);
+        finish();
+        fleet.runFor(ofSeconds(3));
+        save(slow, Op.PUT, Merge.LATEST, "wear", Field.of("um", "1"));
+        assertTrue(Math.abs(Stamps.millis(read(slow, "wear").stamp()) - depot.wallMillis()) < 2_000);
+    }
+
     private void letDepotWriteFromAhead(long millis) {
         depot.jumpWallClock(millis);
         save(depot, Op.PUT, Merge.LATEST, "spoilt", Field.of("um", "1"));
