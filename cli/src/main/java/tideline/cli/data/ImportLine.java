@@ -35,7 +35,7 @@ record ImportLine(Edit edit, boolean hasConflicts) {
         if (members.get("if_match") instanceof Json condition && condition.equals(NULL)) {
             throw new IllegalArgumentException("\"if_match\" is null. Only `get` gives a record's ETag");
         }
-        if (NULL.equals(members.get("op"))) {
+        if (members.get("op") instanceof Json op && op.equals(NULL)) {
             throw new IllegalArgumentException("\"op\" is null. Leave it out for a put");
         }
         members.values().removeIf(NULL::equals);
