@@ -13,6 +13,8 @@ import tideline.base.disk.DiskFullException;
  * <p>Each commit is synced before the next begins, so a crash can spoil only the last, though in any of its bytes.
  * Every frame says how much of the file was durable before it. A bad frame is therefore a torn tail only if no frame
  * after it claims it as durable, and otherwise it is damage.
+ *
+ * <p>The sector that a commit starts in has earlier ones too, so it is changed only while a {@link SectorCopy} has those.
  */
 final class CommitFile implements AutoCloseable {
     private static final int MOST_PADDING_BYTES = 256 << 10;
@@ -20,20 +22,25 @@ final class CommitFile implements AutoCloseable {
     private static final byte[] NOTHING = {};
 
     private final Disk.File file;
+    private final String name;
     private final long salt;
+    private final SectorCopy copy;
+    private boolean isCopied;
     private long end;
     private long paddedEnd;
 
-    /** Where the last commit starts, if it has yet to be written again. */
+    /** After a recovery, and until it has been settled: from where on the file may not be durable. */
     private long unsettledFrom = SETTLED;
 
     interface Replay {
         void commit(long offset, List<byte[]> data, byte[] note);
     }
 
-    /** Takes over a file that is sound and durable up to {@code end}, with no frames after it. */
-    CommitFile(Disk.File file, long salt, long end) {
+    /** Takes over a file that is sound and durable up to {@code end}. If it may have frames after that, {@link #recover} it. */
+    CommitFile(Disk.File file, String name, long salt, long end, SectorCopy copy) {
         this.file = file;
+        this.name = name;
+        this.copy = copy;
         this.salt = salt;
         this.end = end;
         this.paddedEnd = end;
@@ -81,31 +88,38 @@ final class CommitFile implements AutoCloseable {
      *
      * @param requireWhole runs before anything is changed, and throws if the tail is known to be more than a torn one
      */
-    static CommitFile recover(Disk.File file, long salt, long offset, Replay replay, Runnable requireWhole) {
-        long[] lastCommit = {offset};
-        long end = replay(file, salt, offset, (at, data, note) -> {
+    void recover(Replay replay, Runnable requireWhole) {
+        long[] lastCommit = {end};
+        end = replay(file, salt, end, (at, data, note) -> {
             lastCommit[0] = at;
             replay.commit(at, data, note);
         });
         requireWhole.run();
-        CommitFile recovered = new CommitFile(file, salt, end);
-        recovered.unsettledFrom = lastCommit[0];
+        paddedEnd = end;
+        boolean hasReceipt = new LogFrameReader(file, salt, end).next() instanceof LogFrame next
+                && next.kind() == LogFrame.Kind.RECEIPT;
+        unsettledFrom = hasReceipt ? end : lastCommit[0];
         try {
-            recovered.settle();
+            settle();
         } catch (DiskFullException _) {
             // A file system that copies on writing needs room even for this. Nothing is added until it is done.
             file.sync();
         }
-        return recovered;
     }
 
     /**
      * After a failed fsync, Linux goes on showing pages that it will never write. Only writing them again makes the next
      * fsync cover them.
      */
-    void settle() {
+    private void settle() {
         if (unsettledFrom != SETTLED) {
-            file.write(unsettledFrom, file.read(unsettledFrom, (int) (end - unsettledFrom)));
+            file.sync();
+            if (unsettledFrom < end) {
+                copy.keep(name, file, unsettledFrom, end);
+                file.write(unsettledFrom, file.read(unsettledFrom, (int) (end - unsettledFrom)));
+                file.sync();
+            }
+            copyLastSector();
             cutTail();
             unsettledFrom = SETTLED;
         }
@@ -122,6 +136,7 @@ final class CommitFile implements AutoCloseable {
      */
     void commit(List<byte[]> data, byte[] note) {
         settle();
+        copyLastSector();
         int size = note.length + LogFrame.HEADER_BYTES;
         for (byte[] payload : data) {
             size += payload.length + LogFrame.HEADER_BYTES;
@@ -131,11 +146,11 @@ final class CommitFile implements AutoCloseable {
         new LogFrame(LogFrame.Kind.COMMIT, end, note).writeTo(out, salt, end);
         try {
             file.write(end, out.buffer());
+            copy.syncCommit(file, out.buffer(), size);
         } catch (DiskFullException full) {
             cutTail();
             throw full;
         }
-        file.sync();
         paddedEnd = Math.max(paddedEnd, end + out.buffer().length);
         end += size;
         writeReceipt();
@@ -149,6 +164,13 @@ final class CommitFile implements AutoCloseable {
         }
     }
 
+    /** Leaves nothing that a power cut could spoil, so that its copy may be dropped. */
+    void finish() {
+        settle();
+        trim();
+        file.sync();
+    }
+
     @Override
     public void close() {
         file.close();
@@ -158,6 +180,13 @@ final class CommitFile implements AutoCloseable {
     private int paddingFor(int size) {
         long padding = Math.min(end / 4, MOST_PADDING_BYTES);
         return end + size + LogFrame.HEADER_BYTES > paddedEnd && size < padding / 4 ? (int) padding : 0;
+    }
+
+    private void copyLastSector() {
+        if (!isCopied) {
+            copy.begin(name, file, end);
+            isCopied = true;
+        }
     }
 
     private void cutTail() {

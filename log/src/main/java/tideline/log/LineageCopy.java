@@ -28,7 +28,7 @@ public final class LineageCopy implements AutoCloseable {
         Disk.File found = null;
         try {
             found = disk.list().contains(LineageFile.NAME) ? disk.open(LineageFile.NAME) : null;
-            file = found == null ? null : LineageFile.recover(found, lineage);
+            file = found == null ? null : LineageFile.recover(found, lineage, SectorCopy.none(disk));
         } catch (MalformedException | UncheckedIOException | DiskFullException _) {
             if (found != null) {
                 found.close();
@@ -39,7 +39,7 @@ public final class LineageCopy implements AutoCloseable {
 
     /** Adds as much as can be read to the lineage, and changes nothing. */
     public static void load(Disk disk, Lineage lineage) {
-        try (Disk.File file = new TolerantFile(disk, LineageFile.NAME)) {
+        try (Disk.File file = TolerantFile.withCopies(disk, LineageFile.NAME)) {
             LineageFile.load(file, lineage);
         } catch (MalformedException _) {
             // Parents come first, so the clocks before the damage stand by themselves.

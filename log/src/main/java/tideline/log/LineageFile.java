@@ -38,18 +38,24 @@ final class LineageFile implements AutoCloseable {
 
     /** Replaces any that is there, at one instant. */
     static LineageFile create(Disk disk, Lineage lineage) {
+        return create(disk, lineage, SectorCopy.none(disk));
+    }
+
+    static LineageFile create(Disk disk, Lineage lineage, SectorCopy copy) {
         String draft = NAME + Disk.DRAFT;
         byte[] head = CommitFile.headed(SALT, NOTHING).toBytes();
         Disk.File file = disk.open(draft);
-        var created = new LineageFile(new CommitFile(file, SALT, head.length), lineage, 0);
+        var commits = new CommitFile(file, draft, SALT, head.length, SectorCopy.none(disk));
+        var created = new LineageFile(commits, lineage, 0);
         try {
             file.truncate(0);
             file.write(0, head);
             file.sync();
             created.save();
+            commits.finish();
             disk.rename(draft, NAME);
             disk.syncFolder();
-            return created;
+            return new LineageFile(new CommitFile(file, NAME, SALT, commits.end(), copy), lineage, created.savedClocks);
         } catch (DiskFullException full) {
             file.close();
             disk.delete(draft);
@@ -58,14 +64,15 @@ final class LineageFile implements AutoCloseable {
     }
 
     /** Fills the lineage, and takes over the file. */
-    static LineageFile recover(Disk.File file, Lineage lineage) {
+    static LineageFile recover(Disk.File file, Lineage lineage, SectorCopy copy) {
         // The lineage may have been filled from another file first, and in another order.
         int[] saved = {0};
         Consumer<Clock> learn = clock -> {
             lineage.add(clock);
             saved[0] += saved[0] < lineage.size() && lineage.get(saved[0]).id() == clock.id() ? 1 : 0;
         };
-        CommitFile commits = CommitFile.recover(file, SALT, afterHead(file), into(learn), () -> {});
+        var commits = new CommitFile(file, NAME, SALT, afterHead(file), copy);
+        commits.recover(into(learn), () -> {});
         return new LineageFile(commits, lineage, saved[0]);
     }
 

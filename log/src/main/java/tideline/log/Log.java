@@ -28,13 +28,16 @@ public final class Log implements AutoCloseable {
     private final SealedFiles sealedFiles;
     private final DamagedSegments damaged;
     private final BlockCache shared;
+    private final boolean wasRestored;
     private final AtomicLong sealBefore = new AtomicLong();
 
     private Log(Disk disk, Lineage lineage, LogLimits limits) {
         this.disk = disk;
         this.lineage = lineage;
         this.limits = limits;
-        this.appender = new LogRecovery(disk, lineage).recover(limits);
+        var recovery = new LogRecovery(disk, lineage);
+        this.appender = recovery.recover(limits);
+        this.wasRestored = recovery.hasRestored();
         this.catalog = appender.catalog();
         this.sealedFiles = new SealedFiles(disk, catalog);
         this.damaged = new DamagedSegments(disk, lineage, catalog);
@@ -54,6 +57,11 @@ public final class Log implements AutoCloseable {
 
     public LogLimits limits() {
         return limits;
+    }
+
+    /** Whether opening it put a last sector back from its copy. */
+    public boolean wasRestored() {
+        return wasRestored;
     }
 
     /** Whether a log has been begun in this folder. */

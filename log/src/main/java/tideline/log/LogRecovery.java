@@ -6,6 +6,7 @@ import java.util.function.Function;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -20,8 +21,14 @@ final class LogRecovery {
     private final Lineage lineage;
     private final List<Segment> segments = new ArrayList<>();
 
+    private final SectorCopy segmentCopy;
+    private final SectorCopy lineageCopy;
+    private boolean hasRestored;
+
     LogRecovery(Disk disk, Lineage lineage) {
         this.disk = disk;
+        this.segmentCopy = SectorCopy.ofSegments(disk);
+        this.lineageCopy = SectorCopy.ofLineage(disk);
         this.lineage = lineage;
     }
 
@@ -34,18 +41,47 @@ final class LogRecovery {
             requireWhole(ClockMap.EMPTY);
             names = List.of(create());
         }
+        try {
+            restoreLastSector(LineageFile.NAME, LineageFile.SALT);
+        } finally {
+            restoreLastSector(names.getLast().file(), names.getLast().number());
+        }
         readHeads(names);
         removeLeftovers(names);
-        LineageFile lineageFile = takeOver(LineageFile.NAME, file -> LineageFile.recover(file, lineage));
+        try {
+            return takeOverFiles(limits);
+        } catch (RuntimeException failure) {
+            segmentCopy.close();
+            lineageCopy.close();
+            throw failure;
+        }
+    }
+
+    /** Whether {@link #recover} found a last sector spoilt, and put it back from its copy. */
+    boolean hasRestored() {
+        return hasRestored;
+    }
+
+    private SegmentAppender takeOverFiles(LogLimits limits) {
+        LineageFile lineageFile = takeOver(LineageFile.NAME, file -> LineageFile.recover(file, lineage, lineageCopy));
         try {
             Segment last = segments.getLast();
             requireKnown(last.after());
-            Runnable requireWhole = () -> requireWhole(segments.getLast().after());
-            CommitFile openFile = takeOver(
-                    last.name().file(),
-                    file -> CommitFile.recover(file, last.number(), last.sizeBytes(), replay(), requireWhole));
+
+            CommitFile openFile = takeOver(last.name().file(), file -> {
+                var commits = new CommitFile(file, last.name().file(), last.number(), last.sizeBytes(), segmentCopy);
+                commits.recover(replay(), () -> requireWhole(segments.getLast().after()));
+                return commits;
+            });
             segments.add(segments.removeLast().sized(openFile.end()));
-            return new SegmentAppender(disk, lineage, limits, new SegmentCatalog(index()), lineageFile, openFile);
+            return new SegmentAppender(
+                    disk,
+                    lineage,
+                    limits,
+                    new SegmentCatalog(index()),
+                    lineageFile,
+                    openFile,
+                    new SegmentAppender.Copies(segmentCopy, lineageCopy));
         } catch (RuntimeException failure) {
             lineageFile.close();
             throw failure;
@@ -66,6 +102,22 @@ final class LogRecovery {
         requireWhole(segments.getLast().after());
         segments.add(segments.removeLast().sized(end));
         return index();
+    }
+
+    /** A refusal is thrown only at the end, since the log may then be set aside as it is. */
+    private void restoreLastSector(String name, long salt) {
+        List<CopiedBytes> copies = disk.list().contains(name) ? CopiedBytes.of(disk, name) : List.of();
+        ReadRefusedException refused = null;
+        for (CopiedBytes copied : copies) {
+            try (Disk.File file = disk.open(name)) {
+                hasRestored |= copied.restore(file, salt);
+            } catch (ReadRefusedException refusal) {
+                refused = refusal;
+            }
+        }
+        if (refused != null) {
+            throw refused;
+        }
     }
 
     private SegmentName create() {

@@ -23,14 +23,14 @@ record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wa
 
     /** @param committedBytes how much of the file is known by other means to have been committed */
     static ReadableBlocks of(Disk disk, SegmentName name, long committedBytes) {
-        try (TolerantFile file = new TolerantFile(disk, name.file())) {
+        try (TolerantFile file = TolerantFile.withCopies(disk, name.file())) {
             return read(file, name, name.packed() ? Long.MAX_VALUE : committedBytes);
         }
     }
 
     /** Null if the segment's head is damaged or refused. */
     static @Nullable SegmentHead headOf(Disk disk, SegmentName name) {
-        try (TolerantFile file = new TolerantFile(disk, name.file())) {
+        try (TolerantFile file = TolerantFile.withCopies(disk, name.file())) {
             LogFrameReader frames = new LogFrameReader(file, name.number(), 0);
             return SegmentHead.readFrom(frames.head(name.file()), ClockMap.EMPTY);
         } catch (MalformedException _) {

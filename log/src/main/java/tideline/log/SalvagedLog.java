@@ -1,7 +1,10 @@
 package tideline.log;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,6 +96,22 @@ public final class SalvagedLog {
     /** Every write that it is known to have had, readable or not. Some of these tags may imply others. */
     public ClockMap known() {
         return known.writes();
+    }
+
+    /** The writes that only its spans name, which an older release does not read. */
+    public ClockMap lostEnd() {
+        Map<Long, Long> named = new HashMap<>();
+        Consumer<Tag> name = tag -> named.merge(tag.clock(), tag.tick(), Math::max);
+        if (!segments.isEmpty()) {
+            int last = segments.size() - 1;
+            remainsAt(last).blocks().forEach(block -> block.ranges().lastTags().forEach(name));
+            if (checkpointAt(last) instanceof ClockMap checkpoint) {
+                checkpoint.heads().forEach(name);
+            }
+        }
+        return ClockMap.of(spans.writes().heads().stream()
+                .filter(tag -> named.getOrDefault(tag.clock(), 0L) < tag.tick())
+                .toList());
     }
 
     /** Whether all that it had is proven to be among these. */

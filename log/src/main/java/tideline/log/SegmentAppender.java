@@ -19,10 +19,13 @@ final class SegmentAppender implements AutoCloseable {
     private final SegmentCatalog catalog;
     private final TailCache recent;
     private final OpenSpans spans;
+    private final Copies copies;
     private volatile LineageFile lineageFile;
     private CommitFile openFile;
     private CausalContext logged;
     private @Nullable RuntimeException poison;
+
+    record Copies(SectorCopy ofSegments, SectorCopy ofLineage) {}
 
     SegmentAppender(
             Disk disk,
@@ -30,7 +33,9 @@ final class SegmentAppender implements AutoCloseable {
             LogLimits limits,
             SegmentCatalog catalog,
             LineageFile lineageFile,
-            CommitFile openFile) {
+            CommitFile openFile,
+            Copies copies) {
+        this.copies = copies;
         this.disk = disk;
         this.lineage = lineage;
         this.limits = limits;
@@ -77,7 +82,7 @@ final class SegmentAppender implements AutoCloseable {
     void rewriteLineage() {
         guarded(() -> {
             LineageFile damaged = lineageFile;
-            lineageFile = LineageFile.create(disk, lineage);
+            lineageFile = LineageFile.create(disk, lineage, copies.ofLineage());
             damaged.close();
         });
     }
@@ -92,6 +97,8 @@ final class SegmentAppender implements AutoCloseable {
     public void close() {
         try (LineageFile _ = lineageFile;
                 OpenSpans _ = spans;
+                SectorCopy _ = copies.ofSegments();
+                SectorCopy _ = copies.ofLineage();
                 CommitFile last = openFile) {
             if (poison == null) {
                 last.trim();
@@ -134,8 +141,7 @@ final class SegmentAppender implements AutoCloseable {
     private void startSegment(ClockMap installed) {
         // Recovery reads no blocks of sealed segments, so the clocks that they open must be safe elsewhere first.
         lineageFile.save();
-        openFile.settle();
-        openFile.trim();
+        openFile.finish();
 
         Segment last = open();
         ClockMap newest = installed.isEmpty() ? last.after() : last.after().join(installed, lineage);
@@ -145,7 +151,8 @@ final class SegmentAppender implements AutoCloseable {
         disk.replace(name.file(), headed);
 
         openFile.close();
-        openFile = new CommitFile(disk.open(name.file()), name.number(), headed.length);
+        openFile =
+                new CommitFile(disk.open(name.file()), name.file(), name.number(), headed.length, copies.ofSegments());
         catalog.change(index -> index.followedBy(Segment.empty(name, head, headed.length), lineage));
         spans.begin(open());
     }

@@ -1,7 +1,9 @@
 package tideline.log;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.ReadRefusedException;
@@ -13,14 +15,25 @@ final class TolerantFile implements Disk.File {
     /** A disk takes seconds to give up on a sector, so each is asked for once. */
     private final Set<Long> refusedSectors = new HashSet<>();
 
+    private final Supplier<List<CopiedBytes>> copies;
     private Disk.@Nullable File file;
 
     TolerantFile(Disk disk, String name) {
+        this(disk, name, List::of);
+    }
+
+    private TolerantFile(Disk disk, String name, Supplier<List<CopiedBytes>> copies) {
+        this.copies = copies;
         try {
             file = disk.openToRead(name);
         } catch (ReadRefusedException _) {
             refusedSectors.add(0L);
         }
+    }
+
+    /** Gives what a {@link SectorCopy} has of a bad sector. That is not written back, since the sector may have more. */
+    static TolerantFile withCopies(Disk disk, String name) {
+        return new TolerantFile(disk, name, () -> CopiedBytes.of(disk, name));
     }
 
     /** Whether some of the zeros that it gave may stand for bytes that are still there. */
@@ -77,6 +90,11 @@ final class TolerantFile implements Disk.File {
                 System.arraycopy(piece, 0, bytes, done, piece.length);
             } catch (ReadRefusedException _) {
                 refusedSectors.add(sector);
+            }
+            if (refusedSectors.contains(sector)) {
+                for (CopiedBytes copied : copies.get()) {
+                    copied.fillIn(bytes, offset, offset + done, offset + done + size);
+                }
             }
             done += size;
         }

@@ -33,6 +33,19 @@ class LogCrashTest {
     }
 
     @Test
+    void norDoesAPowerCutThatDestroysTheSectorsBeingWritten() {
+        LongStream.range(0, 400).forEach(seed -> {
+            try {
+                Run run = new Run(seed);
+                run.disk.sectorBytes(128 << seed % 4);
+                run.run();
+            } catch (RuntimeException | AssertionError failure) {
+                throw new AssertionError("seed " + seed, failure);
+            }
+        });
+    }
+
+    @Test
     void nothingIsConfirmedAfterAFailedFsync() {
         MemoryDisk disk = new MemoryDisk();
         LoggedWrites history = new LoggedWrites(3, 3);

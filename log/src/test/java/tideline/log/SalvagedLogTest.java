@@ -100,6 +100,14 @@ class SalvagedLogTest {
     }
 
     @Test
+    void aLostEndCanBeNamedToAnOlderRelease() {
+        assertTrue(new SalvagedLog(disk).lostEnd().isEmpty());
+        disk.open(SEGMENT).truncate(offsets.get(29));
+
+        assertEquals(history.tags(29, 30), new SalvagedLog(disk).lostEnd().heads());
+    }
+
+    @Test
     void aGapThatNobodyFillsNeverBecomesAHoleAndItsSuccessorsAreKept() {
         disk.open(SEGMENT).write(offsets.get(10), new byte[40]);
         SalvagedLog salvage = new SalvagedLog(disk);

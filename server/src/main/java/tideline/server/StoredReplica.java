@@ -102,6 +102,9 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         try (var opened = new ResourceStack()) {
             Log log = opened.add(
                     Log.open(disk, lineage, LogLimits.of(config.logRetention().toMillis(), config.logMaxBytes())));
+            if (log.wasRestored()) {
+                LOG.warn("the end of the log is restored from its copy; unless the power was cut, check the disk");
+            }
             if (quarantine.crowdsTheDisk() && logsHaveEveryWrite(disk, log, quarantine, lineage)) {
                 // Replaying them may need the room.
                 quarantine.makeRoom();

@@ -50,7 +50,7 @@ final class Inode {
     }
 
     /** Each unsynced change is lost, kept or torn, whatever happened to the others. */
-    void crash(RandomGenerator random) {
+    void crash(RandomGenerator random, int sectorBytes) {
         for (Change change : unsynced) {
             int fate = random.nextInt(3);
             if (fate == 1 && change instanceof Written written) {
@@ -58,6 +58,9 @@ final class Inode {
             } else if (fate == 2) {
                 persist(change);
             }
+        }
+        if (sectorBytes > 1) {
+            unsynced.forEach(change -> destroySectors(change, random, sectorBytes));
         }
         unsynced.clear();
         visible = durable.copy();
@@ -72,6 +75,21 @@ final class Inode {
         switch (change) {
             case Written(int offset, byte[] bytes) -> durable.write(offset, bytes, 0, bytes.length);
             case Truncated(int size) -> durable.truncate(size);
+        }
+    }
+
+    private void destroySectors(Change change, RandomGenerator random, int sectorBytes) {
+        int from = change instanceof Written written ? written.offset() : ((Truncated) change).size();
+        // Cutting a file within a sector writes zeros over the rest of it.
+        int until = change instanceof Written written ? from + written.bytes().length : from;
+        for (int at = from - from % sectorBytes; at < Math.min(until, durable.size()); at += sectorBytes) {
+            if (random.nextInt(3) == 0) {
+                byte[] rubbish = new byte[Math.min(sectorBytes, durable.size() - at)];
+                if (random.nextBoolean()) {
+                    random.nextBytes(rubbish);
+                }
+                durable.write(at, rubbish, 0, rubbish.length);
+            }
         }
     }
 

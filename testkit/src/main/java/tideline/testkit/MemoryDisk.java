@@ -28,15 +28,26 @@ public final class MemoryDisk implements Disk {
     private boolean nextSyncFails;
     private @Nullable String failingName;
     private long bytesRead;
+    private int sectorBytes = 1;
 
     /** Loses or tears what was not synced, and turns the power back on. */
     public synchronized void crash(RandomGenerator random) {
         unsynced.stream().filter(_ -> random.nextBoolean()).forEach(change -> change.accept(durable));
         unsynced.clear();
-        durable.values().forEach(inode -> inode.crash(random));
+        durable.values().forEach(inode -> inode.crash(random, sectorBytes));
         visible.clear();
         visible.putAll(durable);
         disarm();
+    }
+
+    /** From now on a crash may destroy any such stretch of a file that has an unsynced change, old bytes and all. */
+    public synchronized void sectorBytes(int bytes) {
+        sectorBytes = bytes;
+    }
+
+    @Override
+    public synchronized int sectorBytes() {
+        return sectorBytes;
     }
 
     /** Cancels failures that are planned or under way, and loses nothing: as if only the process had been killed. */
@@ -91,6 +102,7 @@ public final class MemoryDisk implements Disk {
         MemoryDisk copy = new MemoryDisk();
         visible.forEach((name, inode) -> copy.durable.put(name, new Inode(inode.visible())));
         copy.visible.putAll(copy.durable);
+        copy.sectorBytes = sectorBytes;
         return copy;
     }
 

@@ -34,6 +34,9 @@ public interface Disk {
 
     long usableBytes();
 
+    /** A crash may also destroy the rest of any such stretch of a file that has an unsynced change. 1 if it never does. */
+    int sectorBytes();
+
     /** The whole of a small file, or null if it is not there. */
     default byte @Nullable [] readAll(String name) {
         try (File file = openToRead(name)) {
@@ -81,6 +84,12 @@ public interface Disk {
 
         /** If this fails, nothing can be assumed about the unsynced data, even after a later success. */
         void sync();
+
+        /** Syncs both files, at the same time if it can. */
+        default void syncWith(File other) {
+            sync();
+            other.sync();
+        }
 
         @Override
         void close();

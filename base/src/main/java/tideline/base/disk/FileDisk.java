@@ -16,6 +16,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements Disk {
     /** The JDK keeps a native buffer for each thread, as large as the largest transfer that it ever made. */
     private static final int MOST_TRANSFER_BYTES = 256 << 10;
+
+    /** The kernel writes whole pages, whatever the device's own sectors are. */
+    private static final int SECTOR_BYTES = 4096;
+
+    private static final Executor SECOND_SYNCS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("second-sync").daemon().factory());
 
     private final Path folder;
 
@@ -79,6 +89,11 @@ public final class FileDisk implements Disk {
     @Override
     public long usableBytes() {
         return folder.toFile().getUsableSpace();
+    }
+
+    @Override
+    public int sectorBytes() {
+        return SECTOR_BYTES;
     }
 
     private void createDurably(Path path) {
@@ -168,6 +183,17 @@ public final class FileDisk implements Disk {
                 channel.force(false);
             } catch (IOException failure) {
                 throw new UncheckedIOException("cannot fsync a file in " + folder, failure);
+            }
+        }
+
+        @Override
+        public void syncWith(File other) {
+            CompletableFuture<Void> second = CompletableFuture.runAsync(other::sync, SECOND_SYNCS);
+            sync();
+            try {
+                second.join();
+            } catch (CompletionException failure) {
+                throw failure.getCause() instanceof UncheckedIOException cause ? cause : failure;
             }
         }
 

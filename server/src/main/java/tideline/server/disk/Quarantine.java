@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
@@ -38,6 +39,16 @@ public final class Quarantine {
     }
 
     public void takeLog(Path log) throws IOException {
+        ClockMap lostEnd = new SalvagedLog(new FileDisk(log)).lostEnd();
+        if (!lostEnd.isEmpty()) {
+            // So that an older release waits for them too. It goes first, since the latest log is the one to refill
+            // from.
+            try {
+                awaitWrites(lostEnd);
+            } catch (DiskFullException _) {
+                // This release needs only the log itself.
+            }
+        }
         take(log, "log");
     }
 
