@@ -11,7 +11,7 @@ A verdict rests on reading, unless it says that something was run.
 
 Two more things are no weaker than at 0b2edc2, but are not guarded:
 
-- `StoreFaultTest.norDoesOneThatTheDiskRefuses`, which was new in this session, was deleted with no reason given. Put back, it passes, but by a wrong file size and not by a refused read, so it did not test its case. Opening a store around a table that the disk refuses (W2) therefore has no ordinary test.
+- `StoreFaultTest.norDoesOneThatTheDiskRefuses`, which was new in this session, was deleted with no reason given. Put back, it passes, but by a wrong file size and not by a refused read, so it did not test its case. Opening a store around a table that the disk refuses (W2) had no ordinary test, until `RefusedSectorIT`.
 - `SlowDepotTest.aDepotThatIsItselfSlowServesOneAtATime` still depends on its seed. It failed on 1 of 6, so a change to `sync` can turn CI red by chance.
 
 ## Found weaker, and made strict again

@@ -25,7 +25,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A new fleet needs `--new-fleet`. A lone depot on a new, restored or moved folder waits for a sound train, or for `accept-loss`. | W5, W6, W16 |
 | The survivor of two depots says `offline`, as do its trains, and a new train there stays `restoring`, until the other is back or retired. | W4, W7 |
 | A depot that dies while it sends a backlog which nobody else has keeps its takers `catching-up`, until it is back or retired. | W3 |
-| A replica that has lost a write of its own stays `restoring` until an operator comes. So do writes behind a gap of which nothing is known. | L2, W14 |
+| A replica that has lost a write of its own stays `restoring` until an operator comes. Writes behind a gap of which nothing is known wait until a train has met all its depots, or any other replica every writer. | L2, W14 |
 | A stolen train can keep a peer `restoring` until it is revoked. | W8 |
 | Names that were retired at a depot which is later revoked must be retired again, unless its fellows list it as a peer. | S17 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
@@ -35,7 +35,8 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
 | A long queue at a full link moves towards equal shares. Beside a crowd of lagging live streams, backlogs take up to twice as much of it as before. | C3, C35 |
-| A replica that gives up a damaged store while one of two depots is down gives 503 until that depot is back. | W2 |
+| While a store is replaced, new requests wait up to 10 s for those under way, and then for the start. | W2 |
+| A replica whose set-aside store has own writes that no log has stays `restoring` until an operator comes. If its log is lost too, the start reads all of that store. | L5 |
 | The store has 573 MB of the default heap, where it had 819. The lineage stays in memory. | C1, W1 |
 
 ## Formats and protocol
@@ -47,5 +48,6 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | New files, which earlier releases ignore: `log/open-spans`, `log/place`, `store/lineage`, `replica.copy`, `own-puts`, and `printed` in a set-aside log. | L2, L4 to L6, W16, C2 |
 | `log/receipts` and `log/receipts-older` are new, and earlier releases ignore them. | W11 |
 | Version 5 of the links has `FleetClock`, sent only while wall clocks differ. | W13 |
+| `log/sector-copy` and `log/sector-copy-of-clocks`, of 16 KB each, which earlier releases ignore. | L4 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

@@ -1,10 +1,8 @@
 # L4. A lost end of the log goes unnoticed
 
-Status: partly mended
+Status: mended
 
-Scripts: `torn-sector-takes-the-last-commits`
-
-CI does not run `going-back-forgets-a-lost-end`, which is beside it and needs a built 0b2edc2 in `OLD_HOME`.
+Scripts: `destroyed-log-end-gives-false-404`, `torn-sector-takes-the-last-commits`, `going-back-forgets-a-lost-end`
 
 ## How it showed
 
@@ -14,28 +12,33 @@ Destroyed bytes that no peer had cannot be brought back, but the replica must kn
 
 ## Cause
 
-Nothing outside the newest segment said where it ended, so a lost end looked like a commit that never finished.
+Nothing outside the newest segment said where it ended, so a lost end looked like a commit that never finished. And the last sector, which held the only copy of confirmed commits, was written again by the next commit, by its receipt, by a seal and by each start.
 
 ## Mend
 
 After each commit's fsync, its offsets and last tags are appended to `log/open-spans` (`OpenSpans`). A log that lacks a write named there is damaged: it is left as it is, set aside, and the replica waits for exactly those writes. `verify` reports it.
+Those writes are also named in the head of a stand-in log, `salvage/0000-log`, which older releases do read, so they wait too.
 
-An older release that is run on a folder which awaits a lost end forgets that end (`going-back-forgets-a-lost-end`), so the documents say not to go back then.
+No sector is written while it has the only copy of a confirmed commit. Each commit also writes what is then the last sector to one of two slots in `log/sector-copy` (`SectorCopy`), and the two files are synced at the same time.
+A start puts a lost sector back. If the disk refuses that sector, salvage reads the copy in its place. The lineage has a copy of its own. A start no longer rewrites a last commit that has its receipt, and copies any other first, if there is room.
 
-**What is left.** That file is synced twice a second, and not with the commit. So if a power cut takes its end, *and* the disk destroys the sector that it was writing, the confirmed commits of the last half second in that sector still go unnoticed. Neither of the two mends has been tried:
-
-- Syncing the spans with each commit would only tell of the loss, for a second fsync on every write.
-- Starting each commit on a 4 KB boundary would prevent it. A small commit would take some forty times its room until its segment is repacked, a segment would hold only 1,000 of them, and each segment costs a head and heap. The padding could go in the commit mark, which older releases read past.
+| other ways | why they lost |
+|---|---|
+| Start each commit on a 4 KB boundary. | A small commit takes forty times its room, and a segment, which costs a head and heap, holds a thousand. |
+| Keep the copy in the segment, under the one fsync. | At its start, older releases take it for damage. Beyond its end, a large commit overruns it while rewriting the sector that it protects. |
+| Sync only a ring of aligned commits. | An older release that starts after a power cut would not read the ring, and would lose confirmed writes. |
 
 ## Test
 
-`LogDamageTest.aLostEndIsDamageAndIsLeftAsItIs` and `RecoveryFromDamageTest.aLostEndOfTheLogIsReportedAndMadeUpFor` failed with the check taken out. `destroyed-log-end-gives-false-404` passes, also with `--control`. `torn-sector-takes-the-last-commits` shows what is left.
-Two runs of `check-history --mostly power,trap` had 220 and 124 real power cuts, and lost no write. The first broke B19 once, on a train that was offline, in a run that also gave replicas old disks; the history was not kept.
+`LogCrashTest.norDoesAPowerCutThatDestroysTheSectorsBeingWritten` cuts the power at random steps of 400 histories, on a disk that then destroys any sector with an unsynced change. It and `SectorCopyTest` failed with the copy turned off.
+`LogDamageTest.aLostEndIsDamageAndIsLeftAsItIs` and `RecoveryFromDamageTest.aLostEndOfTheLogIsReportedAndMadeUpFor` failed with the check of the spans taken out. `SalvagedLogTest.aLostEndCanBeNamedToAnOlderRelease` covers the stand-in.
+All three scripts pass, the last against 0b2edc2, and changed to cut the file short, since a zeroed sector now heals.
 
 ## Attack
 
-Gave a lone depot a zeroed or refused last sector, an emptied or deleted segment, and a refused `open-spans`: it never denied a confirmed write, and healed from its train. Some 90 restarts with kills, alternating with 0b2edc2, were never taken for damage. Reading showed that an `open-spans` which could not be written stayed out of date for good, and its mend was only read. Still open: a depot that goes back to 0b2edc2 while it waits for a lost end forgets the loss, and then denies those writes on this build too, until its train returns.
+Gave a lone depot a zeroed or refused last sector, an emptied or deleted segment, and a refused `open-spans`: it never denied a confirmed write, and healed from its train. Some 90 restarts with kills, alternating with 0b2edc2, were never taken for damage. Reading showed that an `open-spans` which could not be written stayed out of date for good, and its mend was only read. It also found that going back to 0b2edc2 forgot a lost end, which has since been mended.
 
 ## Cost
 
-One more write call for each commit, of about 40 bytes and 11 for each clock in it, and two more fsyncs a second while it is logging. Not measured. A new file, which older releases ignore. A folder that is copied file by file while it runs may now pass for damaged, which it is.
+Each commit has one more write of 4 KB, one of about 40 bytes, and a second fsync that runs beside the first. A seal has two more fsyncs. Three new files, which older releases ignore; the copies take 32 KB.
+A folder that is copied file by file while it runs may pass for damaged, which it is.

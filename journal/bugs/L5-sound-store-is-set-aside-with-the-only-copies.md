@@ -16,11 +16,14 @@ The store's writes mean nothing without the lineage, and the only copy of that w
 ## Mend
 
 `store/lineage` is a second copy (`LineageCopy`), brought up to date before each ingest. So the store is kept, and its unsent writes go by snapshot.
-If a store is set aside all the same, `tideline salvage` reads its tables (`TableRemains`), with no need of the MANIFEST, and steps over bad blocks. One that no log accounts for is never deleted but by an operator.
+If a store is set aside all the same, `tideline salvage` reads its tables (`TableRemains`), with no need of the MANIFEST, and steps over bad blocks.
+Before a store is set aside, its labels are read, and its rows too if the log is lost (`UnloggedWrites`). Whatever no log names is awaited, so the store is kept, and the replica is `restoring` and counts its own as unsent.
+Trusting any log that was not empty had let one from an older copy get the store deleted. What is printed has each record's removals, nulls and losing values (`RecordEdits`).
 
 ## Test
 
 `RecoveryFromDamageTest.theUnsentWritesInASoundStoreOutliveTheWholeLog` and `StoreFaultTest.whatOnlyAStoreThatWasSetAsideHasIsPrintedButForItsBadBlocks` failed with the mends taken out. The script passes, also with `--control`.
+`StoreFaultTest.aStoreThatIsAheadOfItsLogIsAwaitedAndKept` and `whatIsPrintedFromAStoreHasItsRemovalsAndNulls` cover what a second attack found, and its three scripts pass.
 
 ## Attack
 

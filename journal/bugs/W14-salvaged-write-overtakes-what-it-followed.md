@@ -15,18 +15,24 @@ Nothing named what a gap in the newest segment had held, so salvage guessed from
 
 ## Mend
 
-`open-spans` (see L4) is the newest segment's missing next head, so the test is exact everywhere. Where it says nothing of a gap, nothing after that gap is placed. The simulator's `excuseUnrelatedPast` is gone.
+`open-spans` (see L4) is the newest segment's missing next head, so the test is exact everywhere. The simulator's `excuseUnrelatedPast` is gone.
+Where nothing names a gap, it is known to be filled in two other ways (`Salvager`, `GapWitnesses`). A lost write of the replica's own always shows, as a hole in its ticks.
+
+- A peer brings back an own write from behind the gap. Whoever holds a write holds all that its author had logged before it.
+- The replica has caught up, since the damage, with every replica that another's write can have come from. For a train without neighbours those are the depots in its `--peer` list, which it visits in turn (`DepotVisits`). For any other they are all the writers.
 
 ## Test
 
 `SalvageTest.aWriteWaitsForOneThatItsAuthorHadRead…` and `SalvagedLogTest.whatFollowsAGapInTheNewestSegmentWaits…` failed with the test taken out. `salvaged-write-overtakes-what-it-followed` passes, also with `--control`.
+`SalvageTest.whereNothingNamesTheGap…`, `orUntilAPeerBringsBack…` and `orOnADepotUntil…` cover the gap that nothing names. The first form of `older-log-strands-intact-writes`, with a train, passes.
 
 ## Attack
 
-Found no way for a salvaged write to overtake another, by reading. Still open, and new: if the newest segment was written by an older release and is damaged, the intact writes after the gap wait for an operator even when a depot has filled it, where 0b2edc2 delivered them. The replica does say that they wait.
+Found no way for a salvaged write to overtake another, by reading. It did find that if the newest segment was written by an older release and is damaged, the intact writes after the gap waited for an operator even when a depot has filled it, where 0b2edc2 delivered them.
 
 ## Cost
 
-A gap of which nothing is known needs an operator, where 0b2edc2 placed the later writes by itself: `tideline salvage` prints them, and the replica says that they wait. That is so for damage to a segment that an older release wrote last, to both the segment and its spans, or to the last half second before a power cut.
+A gap of which nothing is known is passed later than at 0b2edc2, which guessed. Such a train changes depot once for each that it lists. The rule trusts that no depot was taken off that list meanwhile.
 
-**What is left** is that cost, which `older-log-strands-intact-writes` shows. Nothing on such a disk says what the gap held, so any rule that placed those writes would be the guess that caused this bug. They are kept, and the wrong answer was judged the worse of the two.
+**What is left.** A depot, or a train with neighbours, waits for an operator if none of its own writes behind the gap had been sent, and some writer never links to it. `older-log-strands-intact-writes` shows that.
+While any writer is away no rule can be safe, since the gap may have held its write, and nothing on the disk says otherwise. If all are linked to *other* depots, the view of the fleet might prove it; that has not been tried.

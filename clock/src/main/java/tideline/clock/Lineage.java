@@ -74,6 +74,10 @@ public final class Lineage {
         return writerNumbers.containsKey(writer);
     }
 
+    public synchronized List<String> writers() {
+        return List.copyOf(writers);
+    }
+
     public synchronized int writerCount() {
         return writers.size();
     }

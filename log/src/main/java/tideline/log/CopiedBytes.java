@@ -61,15 +61,18 @@ record CopiedBytes(String original, long offset, byte[] bytes) {
         }
     }
 
-    /** Writes them back, durably, if the file has lost them. Returns whether it did. */
-    boolean restore(Disk.File file, long salt) {
+    boolean areLostFrom(Disk.File file, long salt) {
         // A power cut never takes a size that was synced, so what lies beyond the end was not confirmed.
-        if (end() > file.size() || Arrays.equals(bytes, file.read(offset, bytes.length)) || isOutOfDate(file, salt)) {
-            return false;
+        return end() <= file.size()
+                && !Arrays.equals(bytes, file.read(offset, bytes.length))
+                && !isOutOfDate(file, salt);
+    }
+
+    void writeBack(Disk disk) {
+        try (Disk.File file = disk.open(original)) {
+            file.write(offset, bytes);
+            file.sync();
         }
-        file.write(offset, bytes);
-        file.sync();
-        return true;
     }
 
     /** An older release, which leaves the copy as it is, may have put other commits in the place of one that was torn. */

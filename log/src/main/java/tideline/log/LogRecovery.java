@@ -106,11 +106,14 @@ final class LogRecovery {
 
     /** A refusal is thrown only at the end, since the log may then be set aside as it is. */
     private void restoreLastSector(String name, long salt) {
-        List<CopiedBytes> copies = disk.list().contains(name) ? CopiedBytes.of(disk, name) : List.of();
+
         ReadRefusedException refused = null;
-        for (CopiedBytes copied : copies) {
-            try (Disk.File file = disk.open(name)) {
-                hasRestored |= copied.restore(file, salt);
+        for (CopiedBytes copied : CopiedBytes.of(disk, name)) {
+            try (Disk.File file = disk.openToRead(name)) {
+                if (file != null && copied.areLostFrom(file, salt)) {
+                    copied.writeBack(disk);
+                    hasRestored = true;
+                }
             } catch (ReadRefusedException refusal) {
                 refused = refusal;
             }

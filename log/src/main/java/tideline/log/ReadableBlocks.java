@@ -12,11 +12,13 @@ import tideline.record.block.Block;
  * The committed blocks that can still be read from a segment that may be damaged, in order.
  *
  * @param unbroken how many of them come before the first gap
+ * @param afterGaps those that come after the last
  * @param gapsEnd the offset at which the last gap that had a committed frame in it ends, or 0
  * @param wasRefused whether the disk refused some of it, so that another reading may find more
  * @param hasReceipt whether it is known to end where these blocks do
  */
-record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wasRefused, boolean hasReceipt) {
+record ReadableBlocks(
+        List<Block> blocks, int unbroken, List<Block> afterGaps, long gapsEnd, boolean wasRefused, boolean hasReceipt) {
     private record Found(long end, Block block) {}
 
     private record Gap(long start, long end) {}
@@ -78,6 +80,11 @@ record ReadableBlocks(List<Block> blocks, int unbroken, long gapsEnd, boolean wa
                 .mapToLong(Gap::end)
                 .max()
                 .orElse(0);
-        return new ReadableBlocks(blocks, Math.min(unbroken, blocks.size()), gapsEnd, file.wasRefused(), hasReceipt);
+        List<Block> afterGaps = found.stream()
+                .filter(each -> each.end > gapsEnd && each.end <= end)
+                .map(Found::block)
+                .toList();
+        return new ReadableBlocks(
+                blocks, Math.min(unbroken, blocks.size()), afterGaps, gapsEnd, file.wasRefused(), hasReceipt);
     }
 }

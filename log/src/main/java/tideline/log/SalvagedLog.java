@@ -14,6 +14,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -93,6 +94,16 @@ public final class SalvagedLog {
         return known.isWhole();
     }
 
+    /** Whether a start would take it as it is, so that nothing can have been lost from its end. */
+    public boolean isSound(Lineage lineage) {
+        try {
+            LogInspection.extentOf(disk, lineage);
+            return true;
+        } catch (LogDamagedException | ReadRefusedException _) {
+            return false;
+        }
+    }
+
     /** Every write that it is known to have had, readable or not. Some of these tags may imply others. */
     public ClockMap known() {
         return known.writes();
@@ -131,6 +142,11 @@ public final class SalvagedLog {
      * @param held what is durable in the new log, which only grows
      */
     public List<Block> next(CausalContext held) {
+        return next(held, _ -> false);
+    }
+
+    /** @param provesGapsFilled is asked where nothing says what the gaps held, and is given the blocks after the last */
+    public List<Block> next(CausalContext held, Predicate<List<Block>> provesGapsFilled) {
         Piece piece = firstUnplaced(held);
         if (piece == null || (piece.checkpoint() != null && !held.covers(piece.checkpoint()))) {
             return List.of();
@@ -138,7 +154,7 @@ public final class SalvagedLog {
         List<Block> blocks = piece.remains().blocks();
         // A damaged head is a gap too, since it alone said what came before the segment.
         int beforeGap = piece.checkpoint() == null ? 0 : piece.remains().unbroken();
-        boolean passesGap = beforeGap < blocks.size() && areGapsFilled(piece, held);
+        boolean passesGap = beforeGap < blocks.size() && areGapsFilled(piece, held, provesGapsFilled);
         CausalContext grown = held.copy();
         List<Block> offered = new ArrayList<>();
         for (Block block : passesGap ? blocks : blocks.subList(0, beforeGap)) {
@@ -156,6 +172,11 @@ public final class SalvagedLog {
     /** Whether it has intact writes that are not held, or the store beside it may have. */
     public boolean hasUnplaced(CausalContext held) {
         return firstUnplaced(held) != null || (hasStore && !isHeld(held));
+    }
+
+    /** Whether the next of those are in a segment whose gaps nothing accounts for. */
+    public boolean waitsBehindUnnamedGap(CausalContext held) {
+        return firstUnplaced(held) instanceof Piece piece && piece.end() == null;
     }
 
     /** Every readable block with a write that is not held, whether or not it could follow on. */
@@ -271,7 +292,7 @@ public final class SalvagedLog {
      * since it may be cut off from whoever has the gap's writes. A write would then be seen without one that its
      * author had read, and a delete that overtook its value could be reclaimed before that value came.
      */
-    private static boolean areGapsFilled(Piece piece, CausalContext held) {
+    private static boolean areGapsFilled(Piece piece, CausalContext held, Predicate<List<Block>> isProven) {
         CausalContext placed = held.copy();
         for (Block block : piece.remains().blocks()) {
             if (!placed.admits(block.ranges())) {
@@ -279,7 +300,7 @@ public final class SalvagedLog {
             }
             placed.add(block.ranges());
         }
-        return piece.end() != null && placed.covers(piece.end());
+        return piece.end() == null ? isProven.test(piece.remains().afterGaps()) : placed.covers(piece.end());
     }
 
     private static boolean areHeld(Piece piece, CausalContext held) {

@@ -2,24 +2,26 @@ package tideline.server;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tideline.server.http.BodyBudget;
+import tideline.server.http.Handler;
+import tideline.server.http.HttpService;
 import tideline.server.net.Address;
 import tideline.server.net.SocketThreads;
 
 /**
- * The port that clients call. It outlives a restart within the process, so that those who call meanwhile only wait, in
- * the kernel's backlog. Thread-safe.
+ * The port that clients call, and their connections. These outlive a restart within the process, so that those who call
+ * meanwhile only wait. Thread-safe.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // a channel that cannot be served is closed, which its client notices
 final class ClientPort implements AutoCloseable {
-    private final List<Channel> early = new ArrayList<>();
+
     private @Nullable SocketThreads threads;
     private @Nullable Channel port;
     private @Nullable Consumer<Channel> serve;
+    private @Nullable HttpService http;
+    private Runnable resume = () -> {};
 
     /** Takes the port, unless it has it already. */
     synchronized Channel bind(Address address) throws IOException {
@@ -31,18 +33,15 @@ final class ClientPort implements AutoCloseable {
     /** @param server is called on each channel's own thread */
     synchronized void open(Consumer<Channel> server) {
         serve = server;
-        early.forEach(channel -> channel.eventLoop().execute(() -> {
-            channel.config().setAutoRead(true);
-            onAccepted(channel);
-        }));
-        early.clear();
+        resume.run();
         Objects.requireNonNull(port).config().setAutoRead(true);
     }
 
-    /** Gives the server no more clients, and keeps them for the next. */
-    synchronized void pause() {
-        serve = null;
-        Objects.requireNonNull(port).config().setAutoRead(false);
+    /** The one service, which gives its requests to this handler from the next {@link #open} on. */
+    synchronized HttpService serveWith(Handler handler, int maxConnections, BodyBudget budget) {
+        http = http == null ? new HttpService(handler, maxConnections, budget) : http;
+        this.resume = () -> Objects.requireNonNull(http).resume(handler, budget);
+        return http;
     }
 
     /** Closes every client's socket too. */
@@ -51,6 +50,9 @@ final class ClientPort implements AutoCloseable {
         SocketThreads started;
         synchronized (this) {
             started = threads;
+            if (http != null) {
+                http.abandon();
+            }
         }
         if (started != null) {
             started.close();
@@ -58,11 +60,6 @@ final class ClientPort implements AutoCloseable {
     }
 
     private synchronized void onAccepted(Channel channel) {
-        if (serve == null) {
-            channel.config().setAutoRead(false);
-            early.add(channel);
-        } else {
-            serve.accept(channel);
-        }
+        Objects.requireNonNull(serve).accept(channel);
     }
 }

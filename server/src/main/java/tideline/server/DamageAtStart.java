@@ -10,14 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
-import tideline.base.disk.FileTrees;
 import tideline.base.disk.ReadRefusedException;
-import tideline.clock.Lineage;
 import tideline.log.ByteRepair;
-import tideline.log.Log;
 import tideline.log.LogDamagedException;
-import tideline.log.LogInspection;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.rocks.TableRemains;
 
 /** Repairs or sets aside what a start cannot use. Nothing here deletes a write. */
 final class DamageAtStart {
@@ -80,9 +77,7 @@ final class DamageAtStart {
         }
         mendings++;
         LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
-        if (!isStoreLogged()) {
-            folder.quarantine().awaitUnknownWrites();
-        }
+        UnloggedWrites.await(folder, TableRemains.tablesIn(folder.store()));
         folder.quarantine().takeStore(folder.store());
     }
 
@@ -99,19 +94,6 @@ final class DamageAtStart {
         // The new log gives the same positions to other writes.
         Files.deleteIfExists(folder.runs());
         folder.quarantine().takeLog(folder.log());
-    }
-
-    /** False if the log is new, and so is silent on what the store's tables hold. */
-    private boolean isStoreLogged() {
-        Disk log = new FileDisk(folder.log());
-        try {
-            return !folder.quarantine().logs().isEmpty()
-                    || FileTrees.children(folder.store()).stream()
-                            .noneMatch(file -> file.toString().endsWith(".sst"))
-                    || !LogInspection.extentOf(log, new Lineage()).newest().isEmpty();
-        } catch (LogDamagedException | ReadRefusedException _) {
-            return Log.exists(log);
-        }
     }
 
     private static boolean severalRefuse(Path part, Predicate<String> isCounted) {

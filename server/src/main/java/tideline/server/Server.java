@@ -58,6 +58,9 @@ import tideline.sync.model.Role;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final Duration GRACE = Duration.ofSeconds(3);
+    /** Nobody asked for that stop, so a request that is merely slow must not lose its answer to it. */
+    private static final Duration GRACE_BEFORE_RESTART = Duration.ofSeconds(10);
+
     private static final long PLACE_MILLIS = 60_000;
 
     /** A connection with the longest head and a stalled body holds about 70 KiB. Writes find one beside all reads. */
@@ -161,7 +164,7 @@ public final class Server implements AutoCloseable {
                 guard::tokens,
                 new Metrics(this::vitals),
                 answers);
-        http = new HttpService(
+        http = clients.serveWith(
                 new CrossOrigin(api, guard.origins()),
                 Math.min(MAX_CLIENT_CONNECTIONS, Descriptors.limit() / 2),
                 new BodyBudget(bodies, HeapShare.EDITS.bytes() / EDIT_BYTES_PER_BODY_BYTE));
@@ -192,7 +195,7 @@ public final class Server implements AutoCloseable {
     @Override
     public void close() {
         clientPort.close().awaitUninterruptibly();
-        close(GRACE);
+        close(GRACE, false);
         clients.close();
     }
 
@@ -201,16 +204,21 @@ public final class Server implements AutoCloseable {
         if (!keepsStore) {
             Quarantine.condemn(folder.store());
         }
-        clients.pause();
-        http.seeOff();
-        close(Duration.ofMinutes(1));
+        close(Duration.ofMinutes(1), true);
         return start(config, clients);
     }
 
-    private void close(Duration patience) {
+    private void close(Duration patience, boolean startsAgain) {
         try {
-            blockingReplica.beginShutdown();
-            http.drain(GRACE);
+            if (startsAgain) {
+                // Before waits are cut short, or their clients would ask again at once, and be turned away again.
+                http.hold();
+                blockingReplica.beginShutdown();
+                http.awaitAnswers(loop.isHalted() ? GRACE : GRACE_BEFORE_RESTART);
+            } else {
+                blockingReplica.beginShutdown();
+                http.drain(GRACE);
+            }
             handOver();
             var stopped = new CompletableFuture<Boolean>();
             loop.execute(() -> replica.stop(() -> stopped.complete(true)));

@@ -115,12 +115,13 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
                     folder.store(), stored -> new CausalContext(lineage, stored).covers(cutoff));
             if (isLogNew && !doubtful.isEmpty()) {
                 // It says nothing of what the store should hold.
+                UnloggedWrites.await(folder, doubtful);
                 quarantine.takeTables(doubtful);
             }
             List<StoreDamagedException> damage = new ArrayList<>();
             RocksStore store = opened.add(openStore(folder, lineage, damage::add));
             if (!lineage.knows(store.applied())) {
-                quarantine.awaitWrites(store.applied());
+
                 throw new StoreDamagedException("the store holds writes whose lineage is lost");
             }
             lineageCopy.save();

@@ -33,6 +33,7 @@ import tideline.sync.model.Role;
 /** Real files are spoilt, and nobody does anything about it but start the replica. */
 class RecoveryFromDamageTest {
     private static final String NOBODY = "127.0.0.1:1";
+    private static final long SECTOR_COPIES_BYTES = 2 * 4 * 4096;
     private static final String FIRST_SEGMENT = "log/000000000001.log";
 
     @TempDir
@@ -219,7 +220,9 @@ class RecoveryFromDamageTest {
         try (var train = new TestServer(config("train", Role.TRAIN, logMaxBytes, depot.listenAddress()))) {
             write(train, sentBatches, "?wait_for=peer&timeout=60s");
             train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
-            eventually("the log is in bounds", () -> FileTrees.sizeBytes(file("log")) < logMaxBytes + 10_000);
+            eventually(
+                    "the log is in bounds",
+                    () -> FileTrees.sizeBytes(file("log")) < logMaxBytes + 10_000 + SECTOR_COPIES_BYTES);
         }
         try (var train = train(NOBODY)) {
             write(train, 2, "");

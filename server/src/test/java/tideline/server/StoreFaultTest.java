@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
+import tideline.server.disk.Quarantine;
 import tideline.server.offline.UnplacedWrites;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -156,6 +159,122 @@ class StoreFaultTest {
                 table.write(new byte[80]);
             }
         });
+    }
+
+    @Test
+    void aTrainThatHasRefilledItsStoreAnswersThoughNoDepotCanVouchForIt() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            try (var fellow = new TestServer(TestServer.config(
+                    dir, "fellow", Role.DEPOT, Config.Security.LOOPBACK_ONLY, depot.listenAddress()))) {
+                fellow.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+                fill(depot);
+            }
+            eventually(
+                    "the depot is offline",
+                    () -> depot.get("/v1/status").header("Tideline-State").equals("offline"));
+            RecoveryFromDamageTest.spoil(RecoveryFromDamageTest.largestTable(file("store")), 1);
+
+            try (var train = train(depot.listenAddress())) {
+                String bad = firstUnreadable(train);
+                eventually("the record is back", () -> statusOf(train, bad) == 200);
+                assertEquals(
+                        "offline",
+                        train.get("/v1/records/notes/none").expect(404).header("Tideline-State"));
+            }
+        }
+    }
+
+    @Test
+    void aStoreThatIsAheadOfItsLogIsAwaitedAndKept() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+            Files.createDirectory(dir.resolve("older"));
+            for (Path part : FileTrees.children(file("log"))) {
+                Files.copy(part, dir.resolve("older").resolve(part.getFileName()));
+            }
+            try (var train = train(NOBODY)) {
+                write(train, "work", "");
+            }
+            FileTrees.delete(file("log"));
+            Files.move(dir.resolve("older"), file("log"));
+            Files.writeString(file("store/CURRENT"), "MANIFEST-999999\n");
+
+            try (var train = train(depot.listenAddress())) {
+                eventually(
+                        "it has its depot's", () -> statusOf(train, "/v1/records/notes/0?allow_partial=true") == 200);
+                Thread.sleep(2_000);
+                train.get("/v1/records/work/0").expect(503);
+                assertEquals(
+                        RECORDS,
+                        train.get("/v1/status").json().get("unsent_writes").asInt());
+                train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
+            }
+            try (DataFolder folder = DataFolder.open(file(""), "train")) {
+                assertEquals(RECORDS, UnplacedWrites.print(folder, new StringWriter()));
+            }
+        }
+    }
+
+    @Test
+    void aConnectionOutlivesTheReplacementOfTheStore() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            fill(depot);
+            RecoveryFromDamageTest.spoil(RecoveryFromDamageTest.largestTable(file("store")), 1);
+            try (var train = train(depot.listenAddress());
+                    var idle = new Socket("127.0.0.1", train.httpAddress().port());
+                    var slow = new Socket("127.0.0.1", train.httpAddress().port())) {
+                String head = "PUT /v1/records/work/1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n";
+                slow.getOutputStream().write((head + "{").getBytes(UTF_8));
+                String bad = firstUnreadable(train);
+                eventually("the store is given up", () -> Quarantine.isCondemned(file("store")));
+                Thread.sleep(4_000);
+                idle.getOutputStream().write((head + "{}").getBytes(UTF_8));
+                slow.getOutputStream().write('}');
+
+                for (Socket client : List.of(slow, idle)) {
+                    assertEquals(
+                            "HTTP/1.1 200", new String(client.getInputStream().readNBytes(12), UTF_8));
+                }
+                eventually("the record is back", () -> train.get(bad).status() == 200);
+            }
+        }
+    }
+
+    @Test
+    void whatIsPrintedFromAStoreHasItsRemovalsAndNulls() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot")) {
+            for (String id : List.of("put", "removed")) {
+                depot.put("/v1/records/c/" + id, "{\"a\":0,\"b\":0}").expect(200);
+            }
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            }
+            try (var train = train(NOBODY)) {
+                train.put("/v1/records/c/put", "{\"a\":1}").expect(200);
+                train.call("PATCH", "/v1/records/c/removed", "{\"b\":null}").expect(200);
+                train.put("/v1/records/c/null", "{\"a\":null}").expect(200);
+            }
+            FileTrees.delete(file("log"));
+            Files.delete(file("store/CURRENT"));
+            try (var train = train(depot.listenAddress())) {
+                eventually("it has its depot's", () -> statusOf(train, "/v1/records/c/put?allow_partial=true") == 200);
+            }
+            var lines = new StringWriter();
+            try (DataFolder folder = DataFolder.open(file(""), "train")) {
+                UnplacedWrites.print(folder, lines);
+            }
+            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+
+            for (var body : Map.of("put", "{\"a\":1}", "removed", "{\"a\":0}", "null", "{\"a\":null}")
+                    .entrySet()) {
+                assertEquals(
+                        body.getValue(),
+                        depot.get("/v1/records/c/" + body.getKey())
+                                .json()
+                                .get("body")
+                                .toString());
+            }
+        }
     }
 
     private interface Damage {

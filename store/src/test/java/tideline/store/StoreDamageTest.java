@@ -21,9 +21,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.FileTrees;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.Merge;
 import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.block.Blocks;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
@@ -76,6 +83,25 @@ class StoreDamageTest {
             flip(table, bit);
         }
         assertTrue(reported >= 10, "seed " + seed);
+    }
+
+    @Test
+    void aFlushThatBeginsInABadBlockIsStillSaved() throws IOException {
+        flip(files(".sst").getFirst(), Byte.SIZE * 100);
+        for (int start = 0; start < 2; start++) {
+            try (Store store = RocksStore.open(folder, lineage)) {
+                for (int flush = 0; flush < 3; flush++) {
+                    List<Edit> edits = List.of(
+                            new Edit(Op.PUT, Merge.LATEST, TestReplica.key("r1-" + flush), List.of(), List.of()));
+                    Clock clock = new Clock(lineage.size() + 1, "bob" + lineage.size(), List.of());
+                    lineage.add(clock);
+                    List<Write> writes = store.prepare(_ -> edits, clock.writer(), new Tag(clock.id(), 1), 1);
+                    store.apply(Blocks.encode(writes, lineage));
+                    store.flush();
+                    assertEquals(store.applied(), store.flushed());
+                }
+            }
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
@@ -11,6 +12,7 @@ import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.Tag;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.sync.commit.ReceiptFile;
@@ -41,12 +43,10 @@ public final class Quarantine {
     public void takeLog(Path log) throws IOException {
         ClockMap lostEnd = new SalvagedLog(new FileDisk(log)).lostEnd();
         if (!lostEnd.isEmpty()) {
-            // So that an older release waits for them too. It goes first, since the latest log is the one to refill
-            // from.
             try {
                 awaitWrites(lostEnd);
             } catch (DiskFullException _) {
-                // This release needs only the log itself.
+                // Only an older release needs that, since it does not read the spans.
             }
         }
         take(log, "log");
@@ -58,9 +58,7 @@ public final class Quarantine {
 
     /** Sets some of a store's tables aside, as if they were a store of their own. */
     public void takeTables(List<Path> tables) throws IOException {
-        if (logDisks().isEmpty()) {
-            awaitUnknownWrites();
-        }
+
         Path place = nextPlace("store");
         Disk aside = new FileDisk(place);
         for (Path table : tables) {
@@ -69,9 +67,12 @@ public final class Quarantine {
         aside.syncFolder();
     }
 
-    /** Records what a store holds, before it is set aside with no log to say so. */
+    /** Records writes that no log here names, such as a store's. In the first place, since the last log is the one to refill from. */
     public void awaitWrites(ClockMap writes) {
-        SalvagedLog.standIn(new FileDisk(nextPlace("log")), writes);
+        Disk standIn = new FileDisk(folder.resolve("0000-log"));
+        List<Tag> all = new ArrayList<>(new SalvagedLog(standIn).known().heads());
+        all.addAll(writes.heads());
+        SalvagedLog.standIn(standIn, ClockMap.of(all));
         new FileDisk(folder).syncFolder();
     }
 

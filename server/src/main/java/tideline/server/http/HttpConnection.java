@@ -31,17 +31,21 @@ final class HttpConnection implements Runnable {
     private final Channel channel;
     private final BlockingChannel wire;
     private final HeldPermits permits;
-    private final Handler handler;
-    private final BodyBudget budget;
+    private final HandlerGate gate;
+    private final Runnable abort = this::abort;
+
     private volatile long idleSinceNanos = System.nanoTime();
     private volatile long dispensableSinceNanos = idleSinceNanos;
 
     HttpConnection(Channel channel, Handler handler, BodyBudget budget, HeldPermits permits) {
+        this(channel, new HandlerGate(handler, budget), permits);
+    }
+
+    HttpConnection(Channel channel, HandlerGate gate, HeldPermits permits) {
         this.permits = permits;
         this.channel = channel;
         this.wire = new BlockingChannel(channel, permits);
-        this.handler = handler;
-        this.budget = budget;
+        this.gate = gate;
     }
 
     /** When it last finished an answer, or {@link #BUSY}. */
@@ -85,14 +89,23 @@ final class HttpConnection implements Runnable {
 
     private boolean serveNext() throws IOException {
         BlockingChannel.Part part = awaitHead();
-        if (part instanceof BlockingChannel.Head(var head)) {
-            return serve(head);
+        if (!(part instanceof BlockingChannel.Head || part instanceof BlockingChannel.Malformed)) {
+            return false;
         }
-        if (part instanceof BlockingChannel.Malformed(var cause)) {
-            Response response = handler.explain(unreadable(cause)).header("Connection", "close");
+        idleSinceNanos = BUSY;
+        HandlerGate.Serving serving = gate.enter(abort);
+        try {
+            if (part instanceof BlockingChannel.Head(var head)) {
+                return serve(head, serving.handler(), serving.budget());
+            }
+            Response response = serving.handler()
+                    .explain(unreadable(((BlockingChannel.Malformed) part).cause()))
+                    .header("Connection", "close");
             write(response, new ResponseStream(wire, response, false));
+            return false;
+        } finally {
+            gate.leave(abort);
         }
-        return false;
     }
 
     private BlockingChannel.@Nullable Part awaitHead() throws IOException {
@@ -107,15 +120,14 @@ final class HttpConnection implements Runnable {
         return null;
     }
 
-    private boolean serve(HttpRequest head) throws IOException {
-        idleSinceNanos = BUSY;
+    private boolean serve(HttpRequest head, Handler handler, BodyBudget budget) throws IOException {
         dispensableSinceNanos = BUSY;
         var request = new Request(head, wire, budget, permits);
         Response response;
         try {
             response = handler.handle(request);
         } catch (RuntimeException | Error e) {
-            response = explain(head, e);
+            response = explain(handler, head, e);
         } finally {
             request.releaseBody();
         }
@@ -129,7 +141,7 @@ final class HttpConnection implements Runnable {
         }
         // A client that always has another request ready is never idle, and would keep newcomers out for ever.
         boolean usable = !isWebSocket && request.leavesConnectionUsable() && !permits.isConnectionWanted();
-        boolean keepOpen = answer(head, response, usable);
+        boolean keepOpen = answer(handler, head, response, usable);
         permits.releaseAll();
         idleSinceNanos = System.nanoTime();
         dispensableSinceNanos = idleSinceNanos;
@@ -137,7 +149,7 @@ final class HttpConnection implements Runnable {
         return keepOpen;
     }
 
-    private boolean answer(HttpRequest head, Response response, boolean usable) throws IOException {
+    private boolean answer(Handler handler, HttpRequest head, Response response, boolean usable) throws IOException {
         boolean modern = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
         if (!usable || !modern) {
             response.header("Connection", usable ? "keep-alive" : "close");
@@ -151,8 +163,8 @@ final class HttpConnection implements Runnable {
                 write(response, out);
             }
         } catch (RuntimeException | Error e) {
-            Response explanation = explain(head, e);
-            return !out.hasStarted() && answer(head, explanation, usable);
+            Response explanation = explain(handler, head, e);
+            return !out.hasStarted() && answer(handler, head, explanation, usable);
         }
         return !response.headers().contains(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, true);
     }
@@ -162,7 +174,7 @@ final class HttpConnection implements Runnable {
         out.finish();
     }
 
-    private Response explain(HttpRequest head, Throwable failure) {
+    private static Response explain(Handler handler, HttpRequest head, Throwable failure) {
         if (failure instanceof Problem problem) {
             return handler.explain(problem);
         }

@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Speaks HTTP/1.1 on the channels that it is given, within bounded memory.
@@ -24,24 +23,22 @@ public final class HttpService {
 
     private static final long RETRY_MILLIS = 50;
 
-    private final Handler handler;
+    private final HandlerGate gate;
     private final int maxConnections;
-    private final BodyBudget budget;
+
     private final Map<Channel, HttpConnection> connections = new ConcurrentHashMap<>();
     private final AtomicBoolean paused = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private volatile boolean seeingOff;
 
     public HttpService(Handler handler, int maxConnections, BodyBudget budget) {
-        this.handler = handler;
+        this.gate = new HandlerGate(handler, budget);
         this.maxConnections = maxConnections;
-        this.budget = budget;
     }
 
     /** Takes over a newly accepted channel. Called on that channel's thread. */
     public void serve(Channel channel) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        var connection = new HttpConnection(channel, handler, budget, new HeldPermits(() -> seeingOff || paused.get()));
+        var connection = new HttpConnection(channel, gate, new HeldPermits(paused::get));
         connections.put(channel, connection);
         threads.execute(() -> {
             try {
@@ -61,13 +58,23 @@ public final class HttpService {
         return connections.size();
     }
 
-    /** Ends each connection with its next answer, and gives those that are in use the time for one. Before a {@link #drain}. */
-    public void seeOff() {
-        seeingOff = true;
-        for (long end = System.nanoTime() + MIN_IDLE.toNanos();
-                !connections.isEmpty() && System.nanoTime() - end < 0; ) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
-        }
+    /** Keeps all connections, but makes new requests wait for {@link #resume}. */
+    public void hold() {
+        gate.hold();
+    }
+
+    /** Gives the requests from before {@link #hold} so long to end, and then closes their connections. */
+    public void awaitAnswers(Duration grace) throws InterruptedException {
+        gate.awaitAnswers(grace).forEach(Runnable::run);
+    }
+
+    public void resume(Handler handler, BodyBudget budget) {
+        gate.open(handler, budget);
+    }
+
+    /** Lets go of the requests that are held, since nothing will resume. */
+    public void abandon() {
+        gate.close();
     }
 
     /** Closes each connection as it falls idle, and the rest when the grace is over. Stop accepting first. */
@@ -82,9 +89,11 @@ public final class HttpService {
         connections.values().forEach(HttpConnection::abort);
     }
 
-    /** Whether every handler has returned since {@link #drain}, so that what they use can be closed. */
+    /** Whether every handler has returned since {@link #drain} or {@link #hold}, so that what they use can be closed. */
     public boolean awaitSilence(Duration timeout) throws InterruptedException {
-        return threads.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        return gate.isHolding()
+                ? gate.awaitAnswers(timeout).isEmpty()
+                : threads.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Accepts again once the connections are within their bound. */

@@ -18,10 +18,11 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.log.LogInspection;
 import tideline.log.SalvagedLog;
+import tideline.query.index.IndexDefinition;
+import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
-import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -64,7 +65,6 @@ public final class UnplacedWrites {
         return count;
     }
 
-    /** A store has no writes, only what they add up to. So each record that has some which are not held gets one line. */
     private static long print(Path store, CausalContext held, JsonGenerator json) throws IOException {
         long count = 0;
         var cached = new CachedCausalContext(held);
@@ -72,8 +72,10 @@ public final class UnplacedWrites {
             for (RowCursor rows = remains.rows(); rows.next(); ) {
                 StoredRecord stored = rows.state() instanceof RecordState small ? small.reduced() : rows.state();
                 if (!stored.isWithin(cached)) {
-                    print(rows.key(), stored, held, json);
-                    count++;
+                    for (Edit edit : RecordEdits.beyond(held, rows.key(), stored)) {
+                        print(edit.op(), edit.key(), edit.merge(), edit.fields(), json);
+                        count++;
+                    }
                 }
             }
             if (remains.gaps() > 0) {
@@ -81,16 +83,6 @@ public final class UnplacedWrites {
             }
         }
         return count;
-    }
-
-    private static void print(Key key, StoredRecord stored, CausalContext held, JsonGenerator json) throws IOException {
-        if (stored instanceof RecordState small && small.lacking(held).visible(key) instanceof Merged news) {
-            print(Op.PATCH, key, Merge.KEEP, news.body(), json);
-        } else if (stored.visible(key) instanceof Merged whole) {
-            print(Op.PUT, key, Merge.KEEP, whole.body(), json);
-        } else {
-            print(Op.DELETE, key, Merge.KEEP, List.of(), json);
-        }
     }
 
     private static long print(Block block, CausalContext held, JsonGenerator json) throws IOException {
@@ -103,8 +95,13 @@ public final class UnplacedWrites {
     }
 
     private static void print(Op op, Key key, Merge merge, List<Field> fields, JsonGenerator json) throws IOException {
+        boolean isIndex = key.collection().equals(IndexDefinition.COLLECTION);
+        if (isIndex && op == Op.DELETE) {
+            LOG.warn("the index {} had been dropped, which an import cannot do", key.id());
+            return;
+        }
         json.writeStartObject();
-        json.writeStringField("op", op.name().toLowerCase(Locale.ROOT));
+        json.writeStringField("op", (isIndex ? Op.PUT : op).name().toLowerCase(Locale.ROOT));
         json.writeStringField("collection", key.collection());
         json.writeStringField("id", key.id());
         json.writeStringField("merge", merge.name().toLowerCase(Locale.ROOT));

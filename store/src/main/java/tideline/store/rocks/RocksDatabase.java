@@ -14,6 +14,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileTrees;
+import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.row.KeyRange;
 import tideline.store.work.StoreHost;
@@ -137,10 +138,27 @@ public final class RocksDatabase implements AutoCloseable {
 
     /** Merges in the staged rows and replaces the label, durably and at one instant. For one thread at a time. */
     public void ingest(StagedFiles staging, byte[] label) {
+        try {
+            ingest(staging, label, 1);
+        } catch (StoreDamagedException _) {
+            // RocksDB reads older tables to find how deep a file may go, unless it follows one that went to the top
+            // level.
+            // Files that overlap go in one after another, each above the last.
+            try {
+                ingest(staging, label, 2);
+            } catch (StoreDamagedException _) {
+                ingest(staging, label, rocksOptions.options().numLevels() + 1);
+            }
+        }
+    }
+
+    private void ingest(StagedFiles staging, byte[] label, int labelCopies) {
         try (StagedFiles labelStaging = stage();
                 IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             // The label has a file to itself. Inside another, it would make that one overlap all that sorts between.
-            labelStaging.write(out -> out.putValue(LABEL_KEY, label));
+            for (int copy = 0; copy < labelCopies; copy++) {
+                labelStaging.write(out -> out.putValue(LABEL_KEY, label));
+            }
             List<String> files = Stream.concat(labelStaging.files(), staging.files())
                     .map(Path::toString)
                     .toList();

@@ -33,12 +33,37 @@ public final class TableRemains implements AutoCloseable {
     private int gaps;
 
     public TableRemains(Path folder) {
+        this(tablesIn(folder));
+    }
+
+    public TableRemains(List<Path> files) {
         RocksDB.loadLibrary();
         options = new RocksOptions();
         reads = new ReadOptions().setFillCache(false);
-        FileTrees.children(folder).stream()
+        files.forEach(this::open);
+    }
+
+    public static List<Path> tablesIn(Path folder) {
+        return FileTrees.children(folder).stream()
                 .filter(file -> file.toString().endsWith(".sst"))
-                .forEach(this::open);
+                .toList();
+    }
+
+    /** The newest, and any that it has replaced and that no compaction has dropped yet. */
+    public List<byte[]> labels() {
+        List<byte[]> labels = new ArrayList<>();
+        for (SstFileReader table : tables) {
+            try (SstFileReaderIterator iterator = table.newIterator(reads)) {
+                iterator.seek(RocksDatabase.LABEL_KEY);
+                if (iterator.isValid() && Arrays.equals(iterator.key(), RocksDatabase.LABEL_KEY)) {
+                    labels.add(iterator.value());
+                }
+                iterator.status();
+            } catch (RocksDBException _) {
+                gaps++;
+            }
+        }
+        return labels;
     }
 
     public RowCursor rows() {

@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Tag;
 import tideline.log.LogExtent;
 import tideline.log.SalvagedLog;
 import tideline.record.block.Block;
@@ -21,7 +22,13 @@ public final class Salvager {
     private static final long READ_AGAIN_MILLIS = 60_000;
 
     /** How the set-aside logs stand against the new one. */
-    private record Survey(ClockMap known, boolean isHeld, boolean hasWaiting, boolean hasUnprinted, boolean isSpent) {}
+    private record Survey(
+            ClockMap known,
+            boolean isHeld,
+            boolean hasWaiting,
+            boolean hasUnprinted,
+            boolean hasUnnamedGap,
+            boolean isSpent) {}
 
     private record Offer(List<Block> blocks, Survey survey) {}
 
@@ -31,6 +38,7 @@ public final class Salvager {
     private final Confirmations confirmations;
     private final List<SalvagedLog> logs;
     private final List<SalvagedLog> unprinted;
+    private final boolean wereLogsSound;
     private Survey survey;
     private long placedThrough;
     private long readAgainMillis;
@@ -40,6 +48,7 @@ public final class Salvager {
     private boolean placing;
 
     private boolean pending;
+    private boolean passesUnnamedGaps;
 
     /** Blocks on the disk, if any log has been set aside. */
     public Salvager(Environment env, GroupCommitter committer, Applier applier, Confirmations confirmations) {
@@ -49,6 +58,7 @@ public final class Salvager {
         this.confirmations = confirmations;
         this.logs = env.storage().salvage();
         this.unprinted = logs.stream().filter(log -> !log.wasPrinted()).toList();
+        this.wereLogsSound = !logs.isEmpty() && logs.stream().allMatch(log -> log.isSound(env.lineage()));
         this.survey = survey(env.causalContext(env.newest()));
         this.pending = !survey.isHeld();
         this.readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
@@ -64,9 +74,22 @@ public final class Salvager {
         return survey.known();
     }
 
-    /** This replica's own among those. */
+    /** This replica's own among those, and any whose clocks nobody has made known, since they may be its own. */
     public ClockMap ownKnown() {
-        return confirmations.ownPartOf(survey.known());
+        return ClockMap.of(survey.known().heads().stream()
+                .filter(head -> !env.lineage().knows(head.clock())
+                        || env.lineage().require(head.clock()).writer().equals(env.name()))
+                .toList());
+    }
+
+    /** The heads that are news. It is no sign of an old disk that a peer holds what was in a store that has been given up. */
+    public ClockMap beyondTheStore(ClockMap writes) {
+        return wereLogsSound ? writes.notPlainlyIn(writes.headsIn(env.causalContext(survey.known()))) : writes;
+    }
+
+    /** Whether only the store was at fault, and all that it held is back. The disk then lacks no more than it did before. */
+    public boolean hasRefilledTheStore() {
+        return wereLogsSound && isComplete();
     }
 
     /** Whether some intact writes there have yet to be placed. */
@@ -77,6 +100,16 @@ public final class Salvager {
     /** Likewise, leaving out those that {@code tideline salvage} has printed. */
     public boolean holdsUnprintedWrites() {
         return survey.hasUnprinted();
+    }
+
+    /** Whether some of them follow a gap of which nothing says what it held. */
+    public boolean waitsBehindUnnamedGap() {
+        return survey.hasUnnamedGap();
+    }
+
+    /** For when the new log has every write of another's that such a gap can have held. */
+    public void passUnnamedGaps() {
+        passesUnnamedGaps = true;
     }
 
     /** Whether every write that the replica held before the damage is proven to be readable again. */
@@ -102,6 +135,7 @@ public final class Salvager {
         readAgainMillis = readsAgain ? env.nowMillis() + READ_AGAIN_MILLIS : readAgainMillis;
         boolean wantsBlocks =
                 !placing && !StoreRecovery.snapshotNeedsTheRoom(env.storage(), env.name(), confirmations.confirmed());
+        boolean holdsOthersWrites = passesUnnamedGaps;
         Supplier<Offer> work = () -> {
             for (SalvagedLog log : logs) {
                 if (readsAgain) {
@@ -112,7 +146,7 @@ public final class Salvager {
                     log.deleteIfSafe(held, isOnAnotherDisk);
                 });
             }
-            return new Offer(wantsBlocks ? nextBlocks(held) : List.of(), survey(held));
+            return new Offer(wantsBlocks ? nextBlocks(held, holdsOthersWrites) : List.of(), survey(held));
         };
         env.loop().offload(Lane.UPKEEP, work, offer -> onOffer(offer, extent.end(), caughtUp, wantsBlocks));
     }
@@ -142,12 +176,23 @@ public final class Salvager {
         return writes -> confirmed.covers(confirmations.ownPartOf(writes));
     }
 
-    private List<Block> nextBlocks(CausalContext held) {
+    private List<Block> nextBlocks(CausalContext held, boolean holdsOthersWrites) {
+
+        Predicate<List<Block>> provesGapsFilled = later -> holdsOthersWrites || holdsOwnAmong(later, held);
         return logs.stream()
-                .map(log -> log.next(held))
+                .map(log -> log.next(held, provesGapsFilled))
                 .filter(blocks -> !blocks.isEmpty())
                 .findFirst()
                 .orElse(List.of());
+    }
+
+    /** Whoever holds a write holds all that its author had logged before it. One of an earlier run may only have come back here. */
+    private boolean holdsOwnAmong(List<Block> blocks, CausalContext held) {
+        List<Tag> own = blocks.stream()
+                .flatMap(block ->
+                        env.lineage().writtenBy(env.name(), block.ranges().lastTags()).stream())
+                .toList();
+        return own.stream().anyMatch(tag -> tag.clock() == own.getLast().clock() && held.covers(tag));
     }
 
     private Survey survey(CausalContext held) {
@@ -158,6 +203,7 @@ public final class Salvager {
                 logs.stream().allMatch(log -> log.isHeld(held)),
                 logs.stream().anyMatch(log -> log.hasUnplaced(held)),
                 unprinted.stream().anyMatch(log -> log.hasUnplaced(held)),
+                logs.stream().anyMatch(log -> log.waitsBehindUnnamedGap(held)),
                 logs.stream().allMatch(SalvagedLog::isSpent));
     }
 

@@ -471,6 +471,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     /** Whether the peer has said that its store is damaged, so that it may hold writes which it cannot read. */
+    @Override
+    public boolean mayBeUnableToServe() {
+        return hasUnsoundStore && inbound().snapshotOfferedMillis() != null;
+    }
+
     public boolean hasUnsoundStore() {
         return hasUnsoundStore;
     }

@@ -93,6 +93,15 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.DEPOT, depot, depot + " is restoring, and its own status says why");
     }
 
+    public static Wait behindDamagedStore(String peer) {
+        return new Wait(
+                Reason.BACKLOG,
+                peer,
+                ("it needs a snapshot from %s, whose store is damaged. That is refilled once the replicas which hold its writes are linked to it."
+                                + " If they are gone for good, stop %s, create the file store/DAMAGED there, start it, and do as its status says")
+                        .formatted(peer, peer));
+    }
+
     public static Wait behindCutOff(String depot) {
         return new Wait(
                 Reason.DEPOT, depot, depot + " is cut off from the other depots, and its own status names them");

@@ -47,6 +47,7 @@ public final class ReplicaStateTracker {
     private final KnownDepots depots;
     private final Salvager salvager;
     private final Restoration restoration;
+    private final GapWitnesses witnesses;
     private final Waits waits;
     private final WaitLog waitLog;
     private final SleepDetector sleep;
@@ -68,6 +69,7 @@ public final class ReplicaStateTracker {
         this.depots = depots;
         this.salvager = salvager;
         restoration = new Restoration(env, gaps, fleet, depots, salvager);
+        witnesses = new GapWitnesses(env);
         sleep = new SleepDetector(env.loop());
         waitLog = new WaitLog(env);
         waits = new Waits(env, gaps, depots, restoration);
@@ -102,6 +104,10 @@ public final class ReplicaStateTracker {
         return sleep;
     }
 
+    public GapWitnesses witnesses() {
+        return witnesses;
+    }
+
     public KnownGaps gaps() {
         return gaps;
     }
@@ -127,7 +133,7 @@ public final class ReplicaStateTracker {
 
     /** @param own this replica's writes that the peer holds */
     public void onLinkUp(LinkedPeer peer, boolean isNeighbour, ClockMap own) {
-        if (gaps.onLinkUp(peer.holder(), own)) {
+        if (gaps.onLinkUp(peer.holder(), gaps.needsRestoring() ? salvager.beyondTheStore(own) : own)) {
             env.report(new ReplicaEvent.OldDisk(peer.holder().name()));
         }
         if (!peer.isDepot() && !isNeighbour && gaps.needsRestoring()) {
@@ -153,6 +159,10 @@ public final class ReplicaStateTracker {
     /** Ends the waits for those who will not come back, and says what is still waited for. */
     public void tick(Surroundings around) {
         sleep.tick();
+        witnesses.tick(around, salvager.waitsBehindUnnamedGap());
+        if (witnesses.haveAllBeenMet()) {
+            salvager.passUnnamedGaps();
+        }
         noteSalvage();
         gaps.dropRevoked();
         depots.review(around::isRetired);

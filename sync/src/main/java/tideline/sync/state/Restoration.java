@@ -57,6 +57,10 @@ final class Restoration {
         boolean hasHeardFromAll = env.isDepot() && around.unansweredPeers().isEmpty();
         // A depot that knows of writes which it has lost knows that the fleet is not new. A train may bring them back.
         radius = hasHeardFromAll && !knowsOfLoss() ? radiusAmong(linked) : 0;
+        if (gaps.doubt() == Doubt.DAMAGED && !gaps.mayBeOld() && salvager.hasRefilledTheStore() && !knowsOfLoss()) {
+            // No depot's word may be had for days, and the replica answered without one before it gave up its store.
+            gaps.endRestoring();
+        }
         if (!gaps.needsRestoring() || !linked.stream().allMatch(this::isLevel)) {
             return;
         }

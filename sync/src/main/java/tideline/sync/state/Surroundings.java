@@ -13,6 +13,9 @@ public interface Surroundings {
 
         PeerAnnouncements heard();
 
+        /** Whether it has only a snapshot to offer, and has said that its store is damaged. */
+        boolean mayBeUnableToServe();
+
         /** When any byte last came. */
         long heardMillis();
 

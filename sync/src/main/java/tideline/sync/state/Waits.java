@@ -41,6 +41,9 @@ record Waits(Environment env, KnownGaps gaps, KnownDepots depots, Restoration re
             missing.addAll(restoration.depotsOutOfReach(around));
             missing.forEach(name -> waits.add(Wait.forDepot(name)));
         }
+        around.linked().stream()
+                .filter(LinkedPeer::mayBeUnableToServe)
+                .forEach(peer -> waits.add(Wait.behindDamagedStore(peer.holder().name())));
         around.linked().stream().filter(LinkedPeer::isDepot).forEach(depot -> addWaitsOf(depot, waits));
         return waits.stream().distinct().limit(MOST_LISTED).toList();
     }

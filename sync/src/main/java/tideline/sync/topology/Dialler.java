@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,14 @@ final class Dialler {
     /** Those of them that are not linked. */
     Stream<String> unanswered(UnaryOperator<String> nameAt) {
         return routes.stream().filter(route -> !route.isSelf && !isUp(route)).map(route -> nameOf(route, nameAt));
+    }
+
+    /** @param isWanted is given a name, or the address if nobody has answered there in this run */
+    List<String> unlinkedAddresses(Predicate<String> isWanted) {
+        return routes.stream()
+                .filter(route -> !route.isSelf && !isUp(route) && isWanted.test(nameOf(route, address -> address)))
+                .map(route -> route.address)
+                .toList();
     }
 
     boolean hasHeardFromAll() {

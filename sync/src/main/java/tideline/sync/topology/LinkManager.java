@@ -75,6 +75,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     private final Dialler dialler;
     private final Dialler neighbourDialler;
     private final DepotSwitch depotSwitch;
+    private final DepotVisits visits;
     private final StuckDepot stuck;
     private final HandshakeQueue handshakes;
     private final HeartbeatSender heartbeats;
@@ -109,6 +110,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         dialler = Dialler.ofPeers(env, table, address -> dial(address, false));
         neighbourDialler = Dialler.ofNeighbours(env, table, address -> dial(address, true));
         depotSwitch = new DepotSwitch(env, dialler, address -> dial(address, false));
+        visits = new DepotVisits(env, dialler, stateTracker.witnesses(), address -> dial(address, false));
         stuck = new StuckDepot(env);
         handshakes = new HandshakeQueue(env);
         fleetTracker = env.isDepot() ? new FleetTracker(env, instance) : null;
@@ -156,6 +158,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         tree.tick(table.sessions());
         table.sessions().forEach(Session::tickReclaiming);
         depotSwitch.tick();
+        visits.tick(table.withoutNeighbours());
         env.mapGrowth().review(env.newest());
         if (env.isDepot()) {
             env.fleetTime().countVotes();
@@ -364,6 +367,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         fleetTracker().ifPresent(tracker -> tracker.onUp(session));
         noteIfDepot(link);
         depotSwitch.onUp(session);
+        visits.onUp(session);
         stateTracker.onLinkUp(session, link.isNeighbour(), maps.common().yours());
         gapAnnouncer.onUp(session);
         // The map that opened the link may have been overtaken by a snapshot, or by the start of restoring.
@@ -386,6 +390,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         table.remove(link);
         diallerOf(link).onClosed(link, reason);
         depotSwitch.onClosed(link);
+        visits.onClosed(link);
         if (session != null) {
             env.report(new ReplicaEvent.LinkDown(link.name(), reason));
             scrubber.onLinkClosed(link);

@@ -156,6 +156,60 @@ class SalvageTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void whereNothingNamesTheGapItWaitsUntilTheTrainHasMetAllItsDepots() {
+        fleet.network().separate(near, far);
+        fleet.network().separate(near, fleet.at("depot-2"));
+        readClosureAndWriteInTunnel();
+        loseClosureAndSpans();
+        fleet.network().separate(train, near);
+        leaveTunnel.run();
+        fleet.runFor(ofSeconds(90));
+        assertNull(read(train, "work"));
+
+        fleet.endFaults();
+        runUntilCaughtUp(far);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void orUntilAPeerBringsBackAnOwnWriteFromBehindIt() {
+        readClosureAndWriteInTunnel();
+        leaveTunnel.run();
+        runUntilCaughtUp(near);
+        leaveTunnel = fleet.network().isolate(train);
+        save(train, Op.PUT, Merge.KEEP, "more work", Field.of("under", "1"));
+        loseClosureAndSpans();
+        fleet.network().separate(train, far);
+        leaveTunnel.run();
+        runUntilCaughtUp(near);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void orOnADepotUntilItHasMetEveryWriter() {
+        List.of(near, fleet.at("depot-2")).forEach(depot -> fleet.network().separate(depot, far));
+        fleet.network().separate(train, near);
+        fleet.runFor(ofSeconds(15));
+        closureOffset = far.process().log().extent().sizeBytes();
+        save(train, Op.PUT, Merge.KEEP, "closure", Field.of("line", "1"));
+        runUntilCaughtUp(far);
+        leaveTunnel = fleet.network().isolate(train);
+        save(far, Op.PUT, Merge.KEEP, "work", Field.of("under", "1"));
+        far.damageLog(log -> {
+            spoilClosure(log);
+            log.delete("open-spans");
+        });
+        far.loseStore();
+        far.start();
+        fleet.runFor(ofSeconds(40));
+        assertNull(read(far, "work"));
+
+        leaveTunnel.run();
+        runUntilCaughtUp(train);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aSectorThatTheDiskRefusesStopsNoDepotAndIsServedOnceItAnswers() {
         for (int batch = 0; batch < 400; batch++) {
             save(near, 3);
@@ -191,6 +245,16 @@ class SalvageTest extends Script {
         }
         fleet.runUntil(() -> train.status().scrub().logFaults() > 0);
         fleet.runFor(ofSeconds(5));
+    }
+
+    /** As in a folder of an older release. */
+    private void loseClosureAndSpans() {
+        train.damageLog(log -> {
+            spoilClosure(log);
+            log.delete("open-spans");
+        });
+        train.loseStore();
+        train.start();
     }
 
     private void spoilClosure(MemoryDisk log) {

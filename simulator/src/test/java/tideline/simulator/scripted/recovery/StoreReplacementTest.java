@@ -14,6 +14,7 @@ import tideline.simulator.world.Machine;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.Wait;
 
 /** The logs no longer reach back, so only a peer can refill a store. */
 class StoreReplacementTest extends Script {
@@ -40,6 +41,18 @@ class StoreReplacementTest extends Script {
 
         fleet.addTrain("train-2", "depot-1");
         fleet.runUntil(() -> wasReported(ReplicaEvent.StoreGivenUp.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aPeerThatWaitsForItsSnapshotSaysWhy() {
+        fleet.network().isolate(train);
+        depot.slowDown(Lane.BULK, Integer.MAX_VALUE);
+        fleet.runFor(ofSeconds(15));
+        depot.replica().noteDamage(new StoreDamagedException("a bad block"));
+        Machine newcomer = fleet.addTrain("train-2", "depot-1");
+        fleet.runFor(ofSeconds(20));
+
+        assertTrue(newcomer.status().waitingFor().contains(Wait.behindDamagedStore("depot-1")));
     }
 
     @RepeatedTest(SEEDS)
