@@ -35,6 +35,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
 | A wall clock that is set forward by 2 s ends that replica's links once. | W15 |
 | A long queue at a full link moves towards equal shares. Beside a crowd of lagging live streams, backlogs take up to twice as much of it as before. | C3, C35 |
+| One slow transfer, or a stolen train, can make every depot keep tombstones for ten times `--reclaim-after`. | C22 |
 | While a store is replaced, new requests wait up to 10 s for those under way, and then for the start. | W2 |
 | A replica whose set-aside store has own writes that no log has stays `restoring` until an operator comes. If its log is lost too, the start reads all of that store. | L5 |
 | The store has 573 MB of the default heap, where it had 819. The lineage stays in memory. | C1, W1 |
@@ -49,5 +50,6 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | `log/receipts` and `log/receipts-older` are new, and earlier releases ignore them. | W11 |
 | Version 5 of the links has `FleetClock`, sent only while wall clocks differ. | W13 |
 | `log/sector-copy` and `log/sector-copy-of-clocks`, of 16 KB each, which earlier releases ignore. | L4 |
+| Version 5 of the links has `HoldReclaiming` and `ResumeHints`, and snapshots between neighbours. `log/reclaim` has more at its end. | C12, C22, C31 |
 | The log's times of arrival count running time. | C34 |
 | The API has `allow_partial`, `Idempotency-Key`, `POST /v1/accept-loss` and more fields in the status. The clients believe no answer without `Tideline-State`. | L6, W11, W18 |

@@ -32,13 +32,15 @@ The audit's `indexed_answers_are_of_one_instant` holds each answer against one w
 **The planted bug `store-index-kills-the-dead` escapes the audit.** It needs an index whose build takes three slices, and records that are changed twice before the build reaches them. No scenario's store was that large.
 `indexes_built_in_slices_amid_patches` has 560 MB on one core. With the bug planted all its 14 counts were wrong, and without it all were right.
 
+**Each piece of a whole snapshot resends the whole lineage.** True, and mended: the requester names the clocks that it has (`SnapshotInstallTest.aLaterPieceLeavesOutTheLineage…`). The first piece's lineage must still come from one source.
+**A tail is never compacted, and may not fit the disk.** True, and it cost the whole transfer. Now only the tail is dropped, and a second pass takes its place (`InterruptedSnapshotTest.aSecondPassTakesThePlaceOfATailThatDoesNotFit`).
+**The log's index takes heap for each segment, in no share.** True: [22 KB for each](log-index.md), so a log of many days could have filled the heap. Beyond a quarter of the heap the log now counts as over its size (`TruncationTest.aLogWhoseIndexOutgrowsItsHeap…`).
 ## Not settled yet
 
 From 0b2edc2:
 
 - One of three chaos runs with a 3 MB log, chains of snapshots and busy cores was not current 90 s after healing.
 - `Ancestry` now adds only the clocks of known writers, but a member can still grow the lineage with those.
-- Each piece of a whole snapshot resends the whole lineage. A tail is never compacted, and may not fit the disk. The log's index takes heap for each segment, in no share.
 
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 

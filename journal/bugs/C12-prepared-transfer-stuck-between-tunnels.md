@@ -17,10 +17,12 @@ As above, from reading the source at 0b2edc2.
 
 A compacted transfer that has twice begun again at the same key, over a minute or more, is thrown away, and the train goes back to its delta until it has caught up (`SnapshotInstallation.stage`). No half of a shard is kept.
 A train below the cutoff has no delta and was stuck in the same way. After four such starts its depot now makes it a snapshot that is kept for 30 minutes, and resumes at any chunk.
+A depot counts only the starts that it sees, so a train that changed depot at each stay hardly moved. It now counts them itself, and asks every depot for small steps until the transfer ends (`ResumeHints`).
 
 ## Test
 
 Both cases of `ShortStaysTest` fail at 0b2edc2. `prepared-transfer-stuck-between-tunnels` passes.
+`ShortStaysTest.evenIfEachStayIsAtAnotherDepot` covers the change of depot.
 
 ## Attack
 

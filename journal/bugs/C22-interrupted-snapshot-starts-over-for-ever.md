@@ -1,6 +1,6 @@
 # C22. An interrupted whole snapshot starts over for ever
 
-Status: open
+Status: mended
 
 Scripts: `interrupted-snapshot-starts-over-for-ever`
 
@@ -10,16 +10,16 @@ An interrupted whole snapshot starts over for ever, if it is spread over more th
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+The pieces of a transfer have different maps, and the first can be brought level only with the tombstones made since. Depots reclaimed those regardless. The receiver's check is right: the first piece may hold a value whose tombstone the next source has dropped.
 
 ## Mend
 
-Not tried yet. The check itself is right: the first piece may hold a value whose tombstone the next source has dropped.
-What would do is for depots not to reclaim past the map at which a transfer began, for as long as that transfer advances, and up to some bound. The train would have to tell each depot that map, since a depot that it comes to later cannot know it.
+A transfer that advances tells its depot the map of its first keys (`HoldReclaiming`). The depot holds back every checkpoint beyond it for one period (`ReclaimHolds`), saves that, and passes it on, since the train may go on at a depot that has never met it.
+No checkpoint is held beyond ten periods. A transfer that stands still for over a period may still start again, as it must: the fleet cannot keep tombstones for a train that may never come back.
 
 ## Test
 
-None yet but its scripts.
+`InterruptedSnapshotTest.aWholeOneFinishesAtADepotThatHasNeverHeardOfIt…`.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+One new message, of version 5, about once a minute in a long transfer. Tombstones can stay ten times as long throughout the fleet, for one slow train, or for a stolen one until it is revoked. An older depot does not hold back, and an older train does not ask.

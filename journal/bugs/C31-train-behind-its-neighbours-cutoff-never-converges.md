@@ -1,6 +1,6 @@
 # C31. A train that lists only a neighbour never converges
 
-Status: open
+Status: mended
 
 Scripts: `train-behind-its-neighbours-cutoff-never-converges`
 
@@ -10,15 +10,16 @@ A train that lists only a neighbour never converges once it is below that neighb
 
 ## Cause
 
-As above, from reading the source at 0b2edc2.
+Neighbours exchanged only deltas, and a train followed only one whose log overlapped its own. So neither its own writes nor the fleet's could pass.
 
 ## Mend
 
-Not tried yet.
+A train that lists no depot also follows a neighbour across a gap, if that has a path to a depot, and takes a snapshot from it (`ParentCandidate`). Its own writes go up as a delta meanwhile.
+If it is the parent that is below the cutoff, after damage to the child's log, the parent takes a snapshot once the child has stayed for 10 s (`SnapshotAcceptance`). Trains that list depots go there, as before.
 
 ## Test
 
-None yet but its scripts.
+`NeighboursTest.suchTrainsTakeASnapshotFromANeighbour…`, with two such trains in a row and a delete that has been reclaimed, and `andSendOneIfTheirOwnLogHasLostUnsentWrites`.
 
 ## Attack
 
@@ -26,4 +27,4 @@ None yet.
 
 ## Cost
 
-None yet.
+Both trains need version 5 of the links. The neighbour scans its store and spools the snapshot. A stolen neighbour can now offer a train a snapshot, as it always could a depot.

@@ -288,11 +288,13 @@ public final class Log implements AutoCloseable {
 
     private int countDroppable(SegmentIndex index, long wallMillis, Retention keep) {
         long sizeBytes = index.sizeBytes();
+        long indexBytes = index.sealed().stream().mapToLong(Segment::heapBytes).sum();
         int count = 0;
         for (Segment segment : index.sealed()) {
             // A full disk takes the log a piece at a time, since the first piece is usually enough.
-            boolean needsRoom =
-                    sizeBytes > limits.maxBytes() || (keep.diskIsFull() && count < SealedFiles.MOST_DELETED_AT_ONCE);
+            boolean needsRoom = sizeBytes > limits.maxBytes()
+                    || indexBytes > limits.maxIndexBytes()
+                    || (keep.diskIsFull() && count < SealedFiles.MOST_DELETED_AT_ONCE);
             boolean expired = wallMillis - segment.arrivalTimes().lastMillis() >= limits.retentionMillis()
                     && segment.end() <= keep.leasedFrom()
                     && keep.mayDropByAge().test(segment.after());
@@ -300,6 +302,7 @@ public final class Log implements AutoCloseable {
                 break;
             }
             sizeBytes -= segment.sizeBytes();
+            indexBytes -= segment.heapBytes();
             count++;
         }
         return count;

@@ -34,6 +34,11 @@ record Segment(
         return head.start();
     }
 
+    /** Roughly. Its map has a tick for each clock, and mostly shares the clocks with the map before. */
+    long heapBytes() {
+        return 1_000 + 9L * after.size();
+    }
+
     boolean isEmpty() {
         return end == start();
     }

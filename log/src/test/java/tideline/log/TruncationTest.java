@@ -90,4 +90,19 @@ class TruncationTest {
     private Log open(long maxBytes) {
         return Log.open(disk, new Lineage(), new LogLimits(100_000, maxBytes, 1 << 20));
     }
+
+    @Test
+    void aLogWhoseIndexOutgrowsItsHeapCountsAsOverItsSize() {
+        MemoryDisk own = new MemoryDisk();
+        LoggedWrites writes = new LoggedWrites(1, 3);
+        Log bounded = Log.open(own, new Lineage(), new LogLimits(Long.MAX_VALUE, Long.MAX_VALUE, 1, 5_500));
+        for (int segment = 0; segment < 20; segment++) {
+            bounded.append(writes.next(1), 0);
+        }
+
+        bounded.truncate(0, new Retention(_ -> false, _ -> true, 0, false));
+        assertEquals(0, bounded.extent().start());
+        bounded.truncate(0, LoggedWrites.KEEP_NOTHING);
+        assertEquals(14, bounded.extent().start());
+    }
 }

@@ -215,11 +215,15 @@ public final class RocksStore implements Store {
 
     @Override
     public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
+        return readSnapshot(base, fromKey, ClockMap.EMPTY);
+    }
+
+    @Override
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
         var scanner = new SnapshotScanner(
                 openLastingView(),
                 lineage,
-                base,
-                fromKey,
+                new SnapshotScanner.Wanted(base, fromKey, knownClocks),
                 new SnapshotScanner.Limits(budget.snapshotThreads(), budget.pageBytes()),
                 host);
         scanners.removeIf(SnapshotScanner::isClosed);

@@ -40,7 +40,9 @@ import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
+import tideline.store.api.SnapshotReader;
 import tideline.store.memtable.StoreView;
+import tideline.store.row.RowKeys;
 
 class SnapshotInstallTest {
     private TestReplica depot;
@@ -83,6 +85,27 @@ class SnapshotInstallTest {
                 < 1_000);
         train.installFrom(depot, train.store.applied());
         assertTrue(TestReplica.export(depot.store).equals(TestReplica.export(train.store)));
+    }
+
+    @Test
+    void aLaterPieceLeavesOutTheLineageThatTheFirstHasBrought() {
+        Lineage fleet = new Lineage();
+        List<Write> firstWrites = new ArrayList<>();
+        for (int clock = 1; clock <= 2_000; clock++) {
+            fleet.add(new Clock(clock, "restarted", clock == 1 ? List.of() : List.of(new Tag(clock - 1, 1))));
+            firstWrites.add(new Write(new Tag(clock, 1), clock, Op.PUT, Merge.LATEST, key("r"), List.of(), List.of()));
+        }
+        depot.receive(firstWrites, fleet);
+        ClockMap firstPiece = depot.store.applied();
+        depot.write(List.of(put("s", "n", "1")), 0);
+
+        long sizeBytes = 0;
+        try (SnapshotReader rest = depot.store.readSnapshot(ClockMap.EMPTY, RowKeys.of(key("s")), firstPiece)) {
+            while (rest.nextChunk() instanceof SnapshotChunk chunk) {
+                sizeBytes += chunk.bytes().length;
+            }
+        }
+        assertTrue(sizeBytes < 1_000, sizeBytes + " bytes");
     }
 
     /** A forked writer's clocks must be walked one by one, which takes far longer than a local write. */

@@ -95,7 +95,7 @@ class StoreDamageTest {
                             new Edit(Op.PUT, Merge.LATEST, TestReplica.key("r1-" + flush), List.of(), List.of()));
                     Clock clock = new Clock(lineage.size() + 1, "bob" + lineage.size(), List.of());
                     lineage.add(clock);
-                    List<Write> writes = store.prepare(_ -> edits, clock.writer(), new Tag(clock.id(), 1), 1);
+                    List<Write> writes = store.prepare(edits, clock.writer(), new Tag(clock.id(), 1), 1);
                     store.apply(Blocks.encode(writes, lineage));
                     store.flush();
                     assertEquals(store.applied(), store.flushed());

@@ -238,6 +238,11 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
+    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+        return snapshots.track(store.readSnapshot(base, fromKey, knownClocks));
+    }
+
+    @Override
     public SnapshotInstaller stageSnapshot(ClockMap held) {
         SnapshotInstaller installer = store.stageSnapshot(held);
 

@@ -28,6 +28,7 @@ final class WireTap {
     private final MilestoneCounts milestones;
     private final boolean isOnTrain;
     private final boolean isToTrain;
+    private final boolean hasEndWithoutDepot;
     private final String name;
     private final SimulatedProcess process;
     private final String peerName;
@@ -48,6 +49,8 @@ final class WireTap {
         this.isToTrain = peer.settings().role() == Role.TRAIN;
         this.name = machine.settings().name();
         this.process = process;
+        this.hasEndWithoutDepot =
+                machine.settings().peers().isEmpty() || peer.settings().peers().isEmpty();
         this.peerName = peer.settings().name();
         this.claims = process.stateAudit().listenTo(peerName, peer.settings().role(), mayHaveLapsed(fleet, peer));
     }
@@ -58,8 +61,14 @@ final class WireTap {
         switch (message) {
             case Message.VerdictReply reply -> checkVerdict(reply.verdict());
             case Message.Writes writes -> writes.blocks().forEach(block -> checkIsMissing(Block.parse(block)));
-            case Message.Offer _, Message.Resume _, Message.EstimateWanted _ ->
-                Violation.unless(!(isOnTrain && isToTrain), "neighbours speak of snapshots");
+            case Message.Offer _ ->
+                Violation.unless(
+                        !(isOnTrain && isToTrain) || hasEndWithoutDepot,
+                        "neighbours that both list depots swap a snapshot");
+            case Message.EstimateWanted _ ->
+                Violation.unless(!(isOnTrain && isToTrain), "neighbours speak of compacting");
+            case Message.Resume resume ->
+                Violation.unless(!(isOnTrain && isToTrain && resume.compacted()), "neighbours speak of compacting");
             case Message.TreePlace place
             when place.offered() instanceof Upstream upstream ->
                 Violation.unless(

@@ -97,6 +97,11 @@ public interface Store extends AutoCloseable {
      */
     SnapshotReader readSnapshot(ClockMap base, byte[] fromKey);
 
+    /** It may also leave out the lineage of {@code knownClocks}, which an earlier snapshot has brought. */
+    default SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+        return readSnapshot(base, fromKey);
+    }
+
     default SnapshotReader readSnapshot(ClockMap base) {
         return readSnapshot(base, new byte[0]);
     }

@@ -12,6 +12,7 @@ import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.wire.Message.Estimate;
 import tideline.sync.wire.Message.EstimateWanted;
 import tideline.sync.wire.Message.Resume;
+import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Peer;
 
 /** One link's side of the {@link CatchUpMethodPolicy}: whether this peer will do, and what it is asked. */
@@ -43,6 +44,15 @@ final class CatchUpMethodSwitch {
         boolean compacted = isPossible() && (policy.isWanted() || !staged.isEmpty());
         boolean resumes = peer.canTake(Resume.class) && !staged.isEmpty() && !staged.isComplete();
         return compacted || resumes ? new Resume(stream, staged.progress(), compacted) : null;
+    }
+
+    /** What may go before that. */
+    @Nullable
+    ResumeHints hintsFor(long stream) {
+        boolean hasAny = staged.progress().nextKey().length > 0 || installation.needsSmallSteps();
+        return hasAny && peer.canTake(ResumeHints.class)
+                ? new ResumeHints(stream, staged.knownClocks(), installation.needsSmallSteps())
+                : null;
     }
 
     /** Asks for an estimate if this backlog is too slow. */

@@ -38,6 +38,7 @@ import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
+import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Message.SnapshotSent;
 import tideline.sync.wire.Message.ToRequester;
 import tideline.sync.wire.Message.VerdictReply;
@@ -204,6 +205,10 @@ public final class Inbound implements CatchUpPermit.Holder {
         return phase instanceof Receiving(DeltaReceiver _);
     }
 
+    public StagedTransfer staged() {
+        return staged;
+    }
+
     public boolean holdsPermit() {
         return permit.isHeldBy(this);
     }
@@ -336,9 +341,14 @@ public final class Inbound implements CatchUpPermit.Holder {
     private void ask() {
         stream++;
         nextAskMillis = env.nowMillis() + MIN_ASK_INTERVAL_MILLIS;
-        Resume resume = peer.isNeighbour() ? null : methodSwitch.resumeFor(stream);
+        boolean mayResume = !peer.isNeighbour()
+                || (peer.canSwapSnapshots() && (env.settings().peers().isEmpty() || isBelowCutoff(reply)));
+        Resume resume = mayResume ? methodSwitch.resumeFor(stream) : null;
         phase = new Asked(new SentRequest(permit, staged, resume), false, null);
         if (resume != null) {
+            if (methodSwitch.hintsFor(stream) instanceof ResumeHints hints) {
+                peer.send(hints);
+            }
             peer.send(resume);
         }
         ClockMap newest = env.newest();
@@ -409,7 +419,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     }
 
     private boolean mayStage(boolean belowCutoff) {
-        return !peer.isNeighbour()
+        return peer.canSwapSnapshots()
                 && !installation.isUnderWay()
                 && installation.hasRoom()
                 && (!belowCutoff || link.settlesForSnapshot(belowCutoffSinceMillis));

@@ -37,6 +37,7 @@ import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
+import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Message.ToSource;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Peer;
@@ -85,6 +86,8 @@ public final class Outbound {
     /** It comes just before the request that it belongs to. */
     private @Nullable Resume resume;
 
+    private ResumeHints hints = ResumeHints.NONE;
+
     private @Nullable Verdict verdict;
     private @Nullable CatchUpMethod method;
     private @Nullable EstimateWanted estimateWanted;
@@ -112,14 +115,19 @@ public final class Outbound {
     }
 
     public void on(ToSource message) {
-        if (message.stream() != stream && !(message instanceof Request || message instanceof Resume)) {
+        if (message.stream() != stream
+                && !(message instanceof Request || message instanceof Resume || message instanceof ResumeHints)) {
             return;
         }
         MalformedException.unless(
-                !(peer.isNeighbour() && (message instanceof Resume || message instanceof EstimateWanted)),
-                "a neighbour asks for more than a delta");
+                !(peer.isNeighbour()
+                        && (message instanceof Resume(var _, var _, boolean compacted)
+                                ? compacted
+                                : message instanceof EstimateWanted)),
+                "a neighbour asks for a compacted transfer");
         switch (message) {
             case Resume next -> resume = next;
+            case ResumeHints next -> hints = next;
             case EstimateWanted wanted -> estimate(wanted);
             case Request request -> {
                 close();
@@ -308,7 +316,8 @@ public final class Outbound {
             peer.drop("it has fallen below the reclaimed map");
             return;
         }
-        if (senders.start(peer, request, need, frontier) instanceof StreamSender<?> sender) {
+        if (senders.start(peer, request, hints.stream() == stream ? hints : ResumeHints.NONE, need, frontier)
+                instanceof StreamSender<?> sender) {
             phase = new Sending(sender);
         }
         verdict = given;

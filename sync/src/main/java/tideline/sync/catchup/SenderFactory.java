@@ -14,6 +14,7 @@ import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
 import tideline.sync.uplink.UplinkScheduler;
 import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Peer;
 
 /** Starts a replica's outbound streams, and gives each what they all share. */
@@ -45,11 +46,12 @@ public final class SenderFactory {
 
     /** Null if there is nothing that this peer can be sent. */
     @Nullable
-    StreamSender<?> start(Peer peer, Request request, TransferNeed need, PeerFrontier frontier) {
+    StreamSender<?> start(Peer peer, Request request, ResumeHints hints, TransferNeed need, PeerFrontier frontier) {
         var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases);
         return switch (need.plan()) {
             case DELTA, TAIL -> new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, logMaintenance);
-            case SNAPSHOT -> peer.isNeighbour() ? null : new SnapshotSender(env, outlet, need, request, snapshots);
+            case SNAPSHOT ->
+                peer.canSwapSnapshots() ? new SnapshotSender(env, outlet, need, request, hints, snapshots) : null;
             case DIVERGED -> null;
         };
     }

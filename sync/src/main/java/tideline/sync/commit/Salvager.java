@@ -38,7 +38,10 @@ public final class Salvager {
     private final Confirmations confirmations;
     private final List<SalvagedLog> logs;
     private final List<SalvagedLog> unprinted;
-    private final boolean wereLogsSound;
+
+    /** Whether the logs were set aside only because the store that held their oldest writes was. */
+    private final boolean isRefillingStore;
+
     private Survey survey;
     private long placedThrough;
     private long readAgainMillis;
@@ -58,9 +61,9 @@ public final class Salvager {
         this.confirmations = confirmations;
         this.logs = env.storage().salvage();
         this.unprinted = logs.stream().filter(log -> !log.wasPrinted()).toList();
-        this.wereLogsSound = !logs.isEmpty() && logs.stream().allMatch(log -> log.isSound(env.lineage()));
         this.survey = survey(env.causalContext(env.newest()));
         this.pending = !survey.isHeld();
+        this.isRefillingStore = pending && logs.stream().allMatch(log -> log.isSound(env.lineage()));
         this.readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
     }
 
@@ -84,12 +87,12 @@ public final class Salvager {
 
     /** The heads that are news. It is no sign of an old disk that a peer holds what was in a store that has been given up. */
     public ClockMap beyondTheStore(ClockMap writes) {
-        return wereLogsSound ? writes.notPlainlyIn(writes.headsIn(env.causalContext(survey.known()))) : writes;
+        return isRefillingStore ? writes.notPlainlyIn(writes.headsIn(env.causalContext(survey.known()))) : writes;
     }
 
     /** Whether only the store was at fault, and all that it held is back. The disk then lacks no more than it did before. */
     public boolean hasRefilledTheStore() {
-        return wereLogsSound && isComplete();
+        return isRefillingStore && isComplete();
     }
 
     /** Whether some intact writes there have yet to be placed. */

@@ -6,23 +6,35 @@ import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.model.Role;
 import tideline.sync.retention.Reclaimer;
+import tideline.sync.snapshot.staging.StagedTransfer;
+import tideline.sync.wire.Message.HoldReclaiming;
 import tideline.sync.wire.Message.ReclaimedMap;
 
 /**
  * What one link tells the {@link Reclaimer}, and its peer's. A depot sends a train its reclaimed map, which the train
- * must not pass, and the train answers with its newest map, which a streaming link otherwise never carries.
+ * must not pass, and the train answers with its newest map, which a streaming link otherwise never carries. A long
+ * transfer asks depots to keep the tombstones that it will need.
  */
 final class ReclaimExchange {
     /** A map takes tens of kilobytes, which a link that comes and goes has better uses for. */
     private static final long SETTLED_MILLIS = 5_000;
+
+    /** Each depot cuts this down to its own period. */
+    private static final long LONGEST_HOLD_MILLIS = 1L << 40;
 
     private final Environment env;
     private final Reclaimer reclaimer;
     private final Link link;
     private ClockMap sent = ClockMap.EMPTY;
     private long askMillis = Long.MIN_VALUE;
+    private final StagedTransfer staged;
+    private long entriesAtLastHold;
+    private long holdMillis = Long.MIN_VALUE;
+    private long holdsPassedOn;
 
-    ReclaimExchange(Environment env, Reclaimer reclaimer, Link link) {
+    ReclaimExchange(Environment env, Reclaimer reclaimer, Link link, StagedTransfer staged) {
+        this.staged = staged;
+        this.entriesAtLastHold = staged.entries();
         this.env = env;
         this.reclaimer = reclaimer;
         this.link = link;
@@ -30,6 +42,10 @@ final class ReclaimExchange {
 
     public void tick(Supplier<CausalContext> heldByPeer) {
 
+        if (link.role() == Role.DEPOT && link.canTake(HoldReclaiming.class)) {
+            holdIfAdvancing();
+            holdsPassedOn = reclaimer.passHoldsOn(holdsPassedOn, link::send);
+        }
         if (!env.isDepot() || link.ageMillis() < SETTLED_MILLIS) {
             return;
         }
@@ -50,7 +66,21 @@ final class ReclaimExchange {
         reclaimer.noteReclaimedByDepot(message.map());
     }
 
+    void on(HoldReclaiming hold) {
+        reclaimer.on(hold);
+    }
+
     void noteHeld(CausalContext held) {
         reclaimer.noteHeld(link.name(), link.role() == Role.DEPOT, held);
+    }
+
+    private void holdIfAdvancing() {
+        if (staged.entries() != entriesAtLastHold
+                && env.nowMillis() >= holdMillis
+                && staged.isOlderThan(reclaimer.renewalMillis())) {
+            entriesAtLastHold = staged.entries();
+            holdMillis = env.nowMillis() + reclaimer.renewalMillis();
+            link.send(new HoldReclaiming(staged.oldestMap().join(env.newest(), env.lineage()), LONGEST_HOLD_MILLIS));
+        }
     }
 }

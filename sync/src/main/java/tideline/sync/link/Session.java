@@ -33,6 +33,7 @@ import tideline.sync.wire.Message.GapNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.HoldReclaiming;
 import tideline.sync.wire.Message.LetOff;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MapAtHeartbeat;
@@ -136,7 +137,7 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         time = new TimeExchange(env, link);
         inbound = inboundFor.apply(this);
         revocations = new RevocationExchange(env, link);
-        reclaiming = new ReclaimExchange(env, reclaimer, link);
+        reclaiming = new ReclaimExchange(env, reclaimer, link, inbound.staged());
         neighbouring = new NeighbourExchange(env, link, outbound, confirmations);
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
         told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
@@ -256,10 +257,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
                 owner.onInvitedElsewhere(this);
             }
             case ToRequester toRequester -> inbound.on(toRequester);
-            case ReclaimedMap _, Comparison _, GapNews _
+            case ReclaimedMap _, HoldReclaiming _, Comparison _, GapNews _
             when link.isNeighbour() -> throw new MalformedException("a neighbour speaks as a depot");
             case TreePlace place -> neighbouring.on(place);
             case HeldByDepots held -> neighbouring.on(held);
+            case HoldReclaiming hold -> reclaiming.on(hold);
             case ReclaimedMap reclaimed -> {
                 reclaiming.on(reclaimed);
                 if (!told.isMapCurrent()) {

@@ -29,6 +29,7 @@ final class ReclaimCheckpoints {
 
     private final List<Checkpoint> pending = new ArrayList<>();
     private final SortedMap<String, Depot> depots = new TreeMap<>();
+    private final ReclaimHolds holds = new ReclaimHolds();
     private long lastNumber;
     private long heldBySomePeer;
     private long savedMillis;
@@ -52,12 +53,25 @@ final class ReclaimCheckpoints {
         out.varLong(depots.size());
         depots.forEach((name, depot) ->
                 out.string(name).signedLong(depot.heardMillis()).varLong(depot.heldThrough()));
-        return ChecksummedFile.toBytes(out.varLong(savedMillis));
+        return ChecksummedFile.toBytes(holds.writeTo(out.varLong(savedMillis)));
     }
 
     /** Oldest first. */
     List<Checkpoint> pending() {
         return pending;
+    }
+
+    ReclaimHolds holds() {
+        return holds;
+    }
+
+    /** The number of the first that is not held, which may be one that has yet to be taken. */
+    long firstBeyond(CausalContext held) {
+        return pending.stream()
+                .filter(each -> !held.covers(each.map()))
+                .mapToLong(Checkpoint::number)
+                .findFirst()
+                .orElse(lastNumber + 1);
     }
 
     void add(long runningMillis, ClockMap map) {
@@ -109,6 +123,7 @@ final class ReclaimCheckpoints {
             read.depots.put(in.string(), new Depot(in.signedLong(), in.varLong()));
         }
         read.savedMillis = in.varLong();
+        read.holds.readFrom(in);
         return read;
     }
 }

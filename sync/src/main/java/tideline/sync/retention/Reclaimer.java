@@ -1,6 +1,7 @@
 package tideline.sync.retention;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -9,6 +10,7 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.retention.ReclaimCheckpoints.Checkpoint;
+import tideline.sync.wire.Message.HoldReclaiming;
 
 /**
  * Moves the store's reclaimed map up to what was applied {@code --reclaim-after} ago. A depot goes no further than
@@ -29,6 +31,12 @@ public final class Reclaimer {
 
     /** The most running time that a crash can lose, which only puts reclaiming off by as much. */
     private static final long SAVE_INTERVAL_MILLIS = 5 * 60_000;
+
+    /** The age, in periods, beyond which no transfer holds a checkpoint back. Any member can ask for that. */
+    private static final int MOST_PERIODS_HELD = 10;
+
+    private static final int RENEWALS_A_PERIOD = 8;
+    private static final long LONGEST_RENEWAL_MILLIS = 60_000;
 
     private final Environment env;
     private final long afterMillis;
@@ -68,6 +76,34 @@ public final class Reclaimer {
         }
     }
 
+    /** How often a transfer that is advancing should say so. */
+    public long renewalMillis() {
+        return isOn() ? Math.min(afterMillis / RENEWALS_A_PERIOD, LONGEST_RENEWAL_MILLIS) : LONGEST_RENEWAL_MILLIS;
+    }
+
+    /** For one period at most, in which the transfer must advance again. */
+    public void on(HoldReclaiming hold) {
+        if (isOn() && env.isDepot()) {
+            unsaved |= checkpoints
+                    .holds()
+                    .extend(
+                            checkpoints.firstBeyond(env.causalContext(hold.map())),
+                            hold.map(),
+                            runningMillis() + Math.min(hold.forMillis(), afterMillis),
+                            afterMillis / RENEWALS_A_PERIOD);
+        }
+    }
+
+    /**
+     * Gives a fellow the holds that are news to it, since the transfer may go on there.
+     *
+     * @param told what the last call for that link returned, or 0
+     */
+    public long passHoldsOn(long told, Consumer<HoldReclaiming> fellow) {
+        checkpoints.holds().since(told, runningMillis()).forEach(fellow);
+        return checkpoints.holds().revision();
+    }
+
     public void noteReclaimedByDepot(ClockMap map) {
         reclaimedByDepot = map;
     }
@@ -81,6 +117,7 @@ public final class Reclaimer {
             return;
         }
         long runningMillis = runningMillis();
+        checkpoints.holds().expire(runningMillis);
         if (runningMillis >= nextCheckpointMillis) {
             nextCheckpointMillis = runningMillis + intervalMillis();
             takeCheckpoint(runningMillis);
@@ -149,6 +186,10 @@ public final class Reclaimer {
             return env.causalContext(reclaimedByDepot).covers(checkpoint.map())
                     ? null
                     : "its depot has not reclaimed so far";
+        }
+        if (checkpoints.holds().holds(checkpoint.number())
+                && (runningMillis() - checkpoint.takenMillis()) / MOST_PERIODS_HELD < afterMillis) {
+            return "a transfer that began before then is still advancing";
         }
         if (checkpoints.depotLacking(checkpoint) instanceof String depot) {
             return depot + " is not known to hold the writes";

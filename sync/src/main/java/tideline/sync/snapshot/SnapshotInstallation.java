@@ -73,6 +73,7 @@ public final class SnapshotInstallation {
     private byte[] startedAtKey = {};
     private int fruitlessStarts;
     private long reachedKeyMillis;
+    private boolean needsSmallSteps;
 
     /**
      * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
@@ -169,6 +170,11 @@ public final class SnapshotInstallation {
         return staged;
     }
 
+    /** Whether this transfer has kept beginning again at one key, at whichever sources. */
+    public boolean needsSmallSteps() {
+        return needsSmallSteps && !staged.isEmpty() && !staged.isCompacted();
+    }
+
     public boolean hasRoom() {
         return !committer.isDiskFull() && !staged.lacksRoom();
     }
@@ -186,6 +192,7 @@ public final class SnapshotInstallation {
         fruitlessStarts = staged.snapshotId() == 0 || !Arrays.equals(key, startedAtKey) ? 0 : fruitlessStarts + 1;
         startedAtKey = key;
         reachedKeyMillis = fruitlessStarts == 0 ? env.nowMillis() : reachedKeyMillis;
+        needsSmallSteps = !staged.isEmpty() && (needsSmallSteps || fruitlessStarts >= MOST_FRUITLESS_STARTS);
         staged.add(start);
         if (start.compacted()
                 && fruitlessStarts >= MOST_FRUITLESS_STARTS

@@ -22,6 +22,7 @@ import tideline.sync.host.Lane;
 import tideline.sync.metadata.KnownDepots;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Message.KeyReached;
+import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Peer;
 
 /**
@@ -65,6 +66,8 @@ public final class SnapshotPool {
 
         /** Empty unless it goes on with a transfer that was interrupted. */
         byte[] fromKey();
+
+        ResumeHints hints();
 
         /** Whether the peer has some of this very snapshot. */
         boolean hasBegun(ServedSnapshot snapshot);
@@ -207,7 +210,7 @@ public final class SnapshotPool {
         if (restarts.size() > MOST_PEERS_REMEMBERED) {
             restarts.pollFirstEntry();
         }
-        return count > MOST_RESTARTS;
+        return count > MOST_RESTARTS || taker.hints().needsSmallSteps();
     }
 
     private void onChosen(Taker taker, ClockMap base, Optional<PreparedSnapshot> prepared) {
@@ -270,9 +273,12 @@ public final class SnapshotPool {
         List<Taker> takers = thoseLikeTheFirst();
         ClockMap base = sharedBase(takers);
         byte[] fromKey = takers.getFirst().fromKey();
+        // One that starts in the middle is shared with nobody.
+        ClockMap knownClocks =
+                fromKey.length == 0 ? ClockMap.EMPTY : takers.getFirst().hints().knownClocks();
         long id = env.host().random().nextLong();
         String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
-        env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, base, fromKey), opened -> {
+        env.offloadRetryable(Lane.BULK, MAKING, () -> open(fileName, base, fromKey, knownClocks), opened -> {
             starting = false;
             if (opened.orElse(null) instanceof Opened(var reader, var file, long freeBytes)) {
                 // An old peer cannot go on from a key, so for that one it is all or nothing.
@@ -295,8 +301,8 @@ public final class SnapshotPool {
         takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
     }
 
-    private Opened open(String fileName, ClockMap base, byte[] fromKey) {
-        SnapshotReader reader = env.store().readSnapshot(base, fromKey);
+    private Opened open(String fileName, ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+        SnapshotReader reader = env.store().readSnapshot(base, fromKey, knownClocks);
         try {
             return new Opened(
                     reader,

@@ -16,6 +16,7 @@ import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Request;
+import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Message.SnapshotSent;
 
 /**
@@ -40,6 +41,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     }
 
     private final Request request;
+    private final ResumeHints hints;
     private final TransferNeed need;
     private final SnapshotPool pool;
     private final EtaEstimator eta;
@@ -48,8 +50,10 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     private int nextChunk;
     private int confirmedChunks;
 
-    public SnapshotSender(Environment env, Outlet outlet, TransferNeed need, Request request, SnapshotPool pool) {
+    public SnapshotSender(
+            Environment env, Outlet outlet, TransferNeed need, Request request, ResumeHints hints, SnapshotPool pool) {
         super(env, outlet);
+        this.hints = hints;
         this.request = request;
         this.need = need;
         this.pool = pool;
@@ -66,6 +70,11 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     @Override
     public byte[] fromKey() {
         return need.progress().nextKey();
+    }
+
+    @Override
+    public ResumeHints hints() {
+        return hints;
     }
 
     @Override

@@ -144,7 +144,9 @@ public final class NeighbourTree implements StreamTree {
         if (sessions.stream().anyMatch(session -> !session.link().canTake(TreePlace.class))) {
             return List.of();
         }
-        return ParentCandidate.among(sessions, env.name()).stream()
+        return ParentCandidate.among(
+                        sessions, env.name(), env.settings().peers().isEmpty())
+                .stream()
                 .filter(candidate -> !hasDepot
                         || (candidate.upstream().reachesDepot()
                                 && !blocklist.avoids(candidate.upstream().root())))

@@ -15,8 +15,10 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
     /**
      * Leaves out any whose path would close a loop, or runs through a train that has fallen silent. The neighbour may
      * be about to notice that silence itself.
+     *
+     * @param listsNoDepot whether a neighbour is the only way to a depot, so that even one which takes a snapshot will do
      */
-    static List<ParentCandidate> among(List<Session> sessions, String self) {
+    static List<ParentCandidate> among(List<Session> sessions, String self, boolean listsNoDepot) {
         Set<String> answering = new HashSet<>();
         Set<String> unusable = new HashSet<>();
         sessions.forEach(session -> (session.link().isAnswering() ? answering : unusable)
@@ -30,7 +32,10 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
             if (session.neighbouring().peerPlace() instanceof TreePlace place
                     && place.offered() instanceof Upstream upstream
                     && session.link().isAnswering()
-                    && session.allowsDeltas()
+                    && (session.allowsDeltas()
+                            || (listsNoDepot
+                                    && upstream.reachesDepot()
+                                    && session.link().canSwapSnapshots()))
                     && upstream.path().size() < Upstream.LONGEST_PATH
                     && upstream.path().stream().noneMatch(unusable::contains)) {
                 candidates.add(new ParentCandidate(session, place, upstream));
@@ -42,6 +47,7 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
     /** The best tree, and in that the shallowest place with room. Equals are ordered differently for each train. */
     static Comparator<ParentCandidate> preferenceOf(String self) {
         return Comparator.comparing(ParentCandidate::upstream, Upstream.RANK)
+                .thenComparing(candidate -> !candidate.session().allowsDeltas())
                 .thenComparing(candidate -> !candidate.place().hasRoom())
                 .thenComparingInt(candidate -> candidate.upstream().path().size())
                 .thenComparingInt(candidate -> Integer.reverse(candidate.name().hashCode() ^ self.hashCode()));
@@ -88,6 +94,9 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
      * join up wherever they touch.
      */
     boolean isBetterThan(ParentCandidate other, Environment env) {
+        if (other.session.allowsDeltas() && !session.allowsDeltas() && other.upstream.reachesDepot()) {
+            return false;
+        }
         if (!upstream.root().equals(other.upstream.root())) {
             return !other.upstream.reachesDepot() && upstream.outranks(other.upstream);
         }

@@ -22,6 +22,7 @@ final class SnapshotAcceptance {
     /** The longest that an absent fellow keeps a depot from taking what may be a train's only copies, with a retry to spare. */
     private static final long ABSENT_FELLOW_MILLIS = 25_000;
 
+    private static final long CHILD_LEAVES_MILLIS = 10_000;
     private static final long REMEMBERED_MILLIS = 3_600_000;
 
     private final Environment env;
@@ -54,10 +55,12 @@ final class SnapshotAcceptance {
 
     /** @param offeredMillis since when this peer has had nothing but a snapshot to offer */
     boolean accepts(Session offering, long offeredMillis, List<Session> sessions, boolean restoring) {
-        if (!env.isDepot()) {
-            return true;
-        }
         long nowMillis = env.nowMillis();
+        if (!env.isDepot()) {
+            return !offering.link().isNeighbour()
+                    || env.settings().peers().isEmpty()
+                    || isLeftByNeighbour(offering, offeredMillis);
+        }
         List<Session> fellows = sessions.stream()
                 .filter(other -> other != offering && other.isDepot())
                 .toList();
@@ -91,6 +94,11 @@ final class SnapshotAcceptance {
                 && session.inbound().snapshotOfferedMillis() instanceof Long offeredMillis
                 && hasOutlivedInstall(offeredMillis)
                 && accepts(session, offeredMillis, sessions, restoring);
+    }
+
+    /** A child that has a depot of its own goes there once deltas will not do. One that stays has no other way out for its writes. */
+    private boolean isLeftByNeighbour(Session neighbour, long offeredMillis) {
+        return NeighbourTree.isChild(neighbour, env.name()) && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS;
     }
 
     private boolean hasWaitedEnough(Session train, long offeredMillis) {

@@ -36,6 +36,7 @@ import tideline.sync.wire.Message.GapNews;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.HeldByDepots;
 import tideline.sync.wire.Message.Hello;
+import tideline.sync.wire.Message.HoldReclaiming;
 import tideline.sync.wire.Message.KeyReached;
 import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.MembershipUpdate;
@@ -51,6 +52,7 @@ import tideline.sync.wire.Message.ReportWanted;
 import tideline.sync.wire.Message.ReportsHeld;
 import tideline.sync.wire.Message.Request;
 import tideline.sync.wire.Message.Resume;
+import tideline.sync.wire.Message.ResumeHints;
 import tideline.sync.wire.Message.Revoked;
 import tideline.sync.wire.Message.RunsRelease;
 import tideline.sync.wire.Message.SnapshotSent;
@@ -177,6 +179,14 @@ public final class Codec {
                         .writeTo(sent.last, out.oneByte('a').varLong(m.stream()))
                         .bool(m.compacted());
             case ReclaimedMap m -> m.map().writeTo(out.oneByte('f'));
+            case HoldReclaiming m -> {
+                m.map().writeTo(out.oneByte('K'));
+                out.varLong(m.forMillis());
+            }
+            case ResumeHints m -> {
+                m.knownClocks().writeChanges(sent.last, out.oneByte('D').varLong(m.stream()));
+                out.bool(m.needsSmallSteps());
+            }
             case PlanChosen m ->
                 out.oneByte('b').varLong(m.stream()).oneByte(m.plan().ordinal());
             case KeyReached m -> out.oneByte('c').varLong(m.stream()).sized(m.key());
@@ -256,6 +266,8 @@ public final class Codec {
             case 'q' -> new WaitWanted(bounded(ClockMap.readFrom(in)), bounded(ClockMap.readFrom(in)));
             case 'r' -> new WaitQuoted(count(in), in.bool());
             case 'f' -> new ReclaimedMap(bounded(ClockMap.readFrom(in)));
+            case 'K' -> new HoldReclaiming(bounded(ClockMap.readFrom(in)), count(in));
+            case 'D' -> new ResumeHints(count(in), readMap(received.last, in), in.bool());
             case 'j' -> PrefixHeld.readFrom(in);
             case 'k' -> Continuation.readFrom(in);
             case 'n' -> TreePlace.readFrom(in);

@@ -190,6 +190,10 @@ public sealed interface Message {
     @Since(3)
     record ReclaimedMap(ClockMap map) implements Message {}
 
+    /** To a depot, which tells its fellows: a transfer that is advancing needs the tombstones beyond this map for so long. */
+    @Since(5)
+    record HoldReclaiming(ClockMap map, long forMillis) implements Message {}
+
     /**
      * The certificates that the sender knows to be revoked.
      *
@@ -307,6 +311,17 @@ public sealed interface Message {
      */
     @Since(3)
     record Resume(long stream, TransferProgress progress, boolean compacted) implements ToSource {}
+
+    /**
+     * May go just before a {@link Resume}.
+     *
+     * @param knownClocks the requester knows these clocks and their ancestors, from the pieces that it has staged
+     * @param needsSmallSteps whether its stays have been too short for a shard of a prepared snapshot
+     */
+    @Since(5)
+    record ResumeHints(long stream, ClockMap knownClocks, boolean needsSmallSteps) implements ToSource {
+        public static final ResumeHints NONE = new ResumeHints(0, ClockMap.EMPTY, false);
+    }
 
     /** Asks, in the middle of a delta that seems too slow, whether the rest should come compacted. */
     @Since(3)

@@ -54,4 +54,9 @@ public interface Peer {
 
     /** Ends the link, as for a peer that broke the protocol. */
     void drop(String reason);
+
+    /** Neighbours of older releases exchange only deltas. */
+    default boolean canSwapSnapshots() {
+        return !isNeighbour() || canTake(Message.ResumeHints.class);
+    }
 }

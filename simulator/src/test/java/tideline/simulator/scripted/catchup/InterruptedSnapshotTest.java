@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -56,6 +57,57 @@ class InterruptedSnapshotTest extends Script {
         }
         assertTrue(fleet.milestones().of(Milestone.TRANSFER_CONTINUED) >= 7);
         assertTrue(recordsReceived < RECORDS * 1.25, recordsReceived + " records");
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWholeOneFinishesAtADepotThatHasNeverHeardOfItLongAfterTombstonesAreDue() {
+        fleet.reclaimAfter(40_000);
+        returnTooLate(3);
+        keepWriting(depots.getFirst());
+        writeEvery(ofSeconds(10));
+        Runnable third = leave(depots.getLast());
+
+        for (int stay = 0; stay < 6; stay++) {
+            Runnable reachable = leave(depots.get(stay % 2));
+            runUntilReceived(train, RECORDS / 8, Message.Chunk.class::isInstance);
+            reachable.run();
+            keepInTunnel(ofSeconds(20), train);
+        }
+        assertTrue(depots.getLast().status().reclaiming().heldBackBy().contains("transfer"));
+        depots.subList(0, 2).forEach(this::leave);
+        third.run();
+        fleet.runUntil(() -> snapshotsInstalled() > 0);
+
+        assertEquals(0, fleet.milestones().of(Milestone.TRANSFER_STALE));
+        assertTrue(recordsReceived < RECORDS * 1.5, recordsReceived + " records");
+        finish();
+        fleet.runFor(ofSeconds(100));
+        assertNull(depots.getLast().status().reclaiming().heldBackBy());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSecondPassTakesThePlaceOfATailThatDoesNotFit() {
+        returnTooLate(1);
+        Machine depot = depots.getFirst();
+        runUntilReceived(train, RECORDS - 10, Message.Chunk.class::isInstance);
+        Runnable exit = fleet.network().isolate(train);
+        depot.kill();
+        depot.start();
+        for (int write = 0; write < 200; write++) {
+            save(
+                    depot,
+                    Op.PUT,
+                    Merge.LATEST,
+                    "busy",
+                    Field.of("v", Long.toString(fleet.random().nextLong())));
+        }
+        train.leaveRoomFor(6_000);
+
+        exit.run();
+        fleet.runFor(ofSeconds(60));
+        assertEquals(1, snapshotsInstalled());
+        assertTrue(recordsReceived < RECORDS * 1.1, recordsReceived + " records");
         finish();
     }
 

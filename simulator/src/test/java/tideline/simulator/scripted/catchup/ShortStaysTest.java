@@ -3,6 +3,8 @@ package tideline.simulator.scripted.catchup;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
@@ -40,6 +42,37 @@ class ShortStaysTest extends Script {
             chunks[0] = 0;
             fleet.timeline().runUntil(() -> chunks[0] >= 3, 20_000);
             exit = fleet.network().isolate(train);
+            fleet.runFor(ofSeconds(50));
+        }
+
+        assertTrue(train.shown().containsAll(saved), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfEachStayIsAtAnotherDepot() {
+        fleet.prepareSnapshots(true);
+        List<Machine> depots = addDepots(4);
+        Machine train =
+                fleet.addTrain("train-1", depots.stream().map(Machine::toString).toArray(String[]::new));
+        fleet.converge();
+        List<Runnable> arrivals = new ArrayList<>();
+        depots.forEach(depot -> arrivals.add(fleet.network().separate(train, depot)));
+        for (int record = 0; record < 12; record++) {
+            save(depots.getFirst(), Op.PUT, Merge.LATEST, "r" + record, Field.of("v", "1"));
+        }
+        fleet.runFor(BEYOND_RETENTION);
+        depots.forEach(depot -> fleet.network().setRoute(depot, train, NetworkRoute.slow(1)));
+        int[] chunks = {0};
+        fleet.network()
+                .eavesdrop((_, to, message) -> chunks[0] += to == train && message instanceof Message.Chunk ? 1 : 0);
+
+        WriteSet saved = fleet.clients().saved();
+        for (int stay = 0; stay < 16 && !train.shown().containsAll(saved); stay++) {
+            arrivals.removeFirst().run();
+            chunks[0] = 0;
+            fleet.timeline().runUntil(() -> chunks[0] >= 3, 20_000);
+            arrivals.add(fleet.network().separate(train, depots.get(stay % depots.size())));
             fleet.runFor(ofSeconds(50));
         }
 

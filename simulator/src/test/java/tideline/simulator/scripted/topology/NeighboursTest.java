@@ -165,13 +165,58 @@ class NeighboursTest extends Yard {
         depot = fleet.addDepot("depot-1");
         Machine carriage = addYard(2, "depot-1").getFirst();
         fleet.converge();
-        ReplicaSettings listed = carriage.settings();
-        carriage.restartWith(
-                new ReplicaSettings(listed.name(), listed.role(), listed.address(), List.of(), listed.fleet())
-                        .withNeighbours(listed.neighbours()));
+        takeDepotsOffItsList(carriage);
         fleet.runFor(ofSeconds(20));
 
         assertEquals(ReplicaState.OFFLINE, carriage.state());
+    }
+
+    @RepeatedTest(SEEDS)
+    void suchTrainsTakeASnapshotFromANeighbourOnceItsLogHasLeftThemBehind() {
+        fleet.reclaimAfter(20_000);
+        depot = addDepotWithWitness();
+        List<Machine> trains = addYard(3, "depot-1");
+        Machine engine = trains.getFirst();
+        List<Machine> coaches = trains.subList(1, 3);
+        save(depot, Op.PUT, Merge.KEEP, "mended", Field.of("v", "1"));
+        fleet.converge();
+        coaches.forEach(NeighboursTest::takeDepotsOffItsList);
+        fleet.network().separate(engine, coaches.getLast());
+        Runnable couple = fleet.network().separate(engine, coaches.getFirst());
+        save(depot, Op.DELETE, Merge.KEEP, "mended");
+        save(coaches.getLast(), Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+
+        keepWriting();
+        couple.run();
+        fleet.runFor(ofSeconds(60));
+        for (Machine each : List.of(depot, coaches.getFirst(), coaches.getLast())) {
+            assertTrue(each.shown().containsAll(fleet.clients().saved()), fleet::toString);
+            assertNull(read(each, "mended"));
+        }
+        assertEquals(
+                0,
+                depot.status().received().snapshots()
+                        + engine.status().received().snapshots());
+    }
+
+    @RepeatedTest(SEEDS)
+    void andSendOneIfTheirOwnLogHasLostUnsentWrites() {
+        depot = addDepotWithWitness();
+        List<Machine> trains = addYard(2, "depot-1");
+        Machine coach = trains.getLast();
+        takeDepotsOffItsList(coach);
+        Runnable couple = fleet.network().isolate(coach);
+        long offset = coach.process().log().extent().sizeBytes();
+        save(coach, Op.PUT, Merge.KEEP, "crack", Field.of("v", "1"));
+        coach.process().store().flush();
+        coach.damageLog(log -> log.open("000000000001.log").write(offset, new byte[16]));
+        coach.start();
+
+        couple.run();
+        fleet.runFor(ofSeconds(60));
+        assertNotNull(read(depot, "crack"));
     }
 
     @RepeatedTest(SEEDS)
@@ -211,5 +256,12 @@ class NeighboursTest extends Yard {
         assertEquals(ReplicaState.CURRENT, empty.state());
         assertNull(read(empty, "ours"));
         assertNull(read(member, "theirs"));
+    }
+
+    private static void takeDepotsOffItsList(Machine train) {
+        ReplicaSettings listed = train.settings();
+        train.restartWith(new ReplicaSettings(listed.name(), listed.role(), listed.address(), List.of(), listed.fleet())
+                .withNeighbours(listed.neighbours())
+                .withTuning(listed.tuning()));
     }
 }

@@ -39,6 +39,9 @@ public final class SnapshotScanner implements SnapshotReader {
 
     public record Limits(int threads, int pageBytes) {}
 
+    /** As for {@link tideline.store.api.Store#readSnapshot}. */
+    public record Wanted(ClockMap base, byte[] fromKey, ClockMap knownClocks) {}
+
     private final RowSource source;
     private final ClockMap leftOut;
 
@@ -58,8 +61,9 @@ public final class SnapshotScanner implements SnapshotReader {
     private volatile boolean closed;
 
     /** Takes over the source. */
-    public SnapshotScanner(
-            RowSource source, Lineage lineage, ClockMap wantedBase, byte[] fromKey, Limits limits, StoreHost host) {
+    public SnapshotScanner(RowSource source, Lineage lineage, Wanted wanted, Limits limits, StoreHost host) {
+        ClockMap wantedBase = wanted.base();
+        byte[] fromKey = wanted.fromKey();
         boolean isWhole = !new CausalContext(lineage, wantedBase).covers(source.reclaimed());
         this.leftOut = isWhole ? ClockMap.EMPTY : wantedBase;
         CausalContext base = new CausalContext(lineage, leftOut);
@@ -73,6 +77,7 @@ public final class SnapshotScanner implements SnapshotReader {
         this.ranges = source.ranges().stream()
                 .flatMap(range -> range.notBelow(fromKey).stream())
                 .iterator();
+        base.add(wanted.knownClocks());
         writeOpening(
                 source.applied(), source.highestStamp(), base, (kind, payload) -> ready.add(new Packed(kind, payload)));
         if (isWhole) {

@@ -24,6 +24,11 @@ public final class StagedTransfer {
     private final IdleTime idleTime;
     private TransferPosition position;
     private boolean rewinding;
+    private long begunMillis = Long.MIN_VALUE;
+
+    /** Whether a tail has not fitted on the disk, so that another pass, which has each record once, must take its place. */
+    private boolean shunsTail;
+
     private @Nullable DiscardReason failure;
 
     /** Takes up whatever an earlier process had staged. */
@@ -45,6 +50,8 @@ public final class StagedTransfer {
     public void add(SpoolEntry entry, Runnable onWritten) {
         idleTime.reset();
         failure = null;
+        begunMillis = isEmpty() ? env.nowMillis() : begunMillis;
+        shunsTail &= !(entry instanceof SpoolEntry.Start);
         position.advance(entry);
         pipeline.add(entry, onWritten);
     }
@@ -80,7 +87,7 @@ public final class StagedTransfer {
                 pipeline.floor(),
                 position.ceiling(),
                 position.nextKey(),
-                position.hasEndedAPass() && !position.isInPass());
+                position.hasEndedAPass() && !position.isInPass() && !shunsTail);
     }
 
     /** Of the snapshot that is unfinished, which its own source can resume by the number of a chunk; or 0. */
@@ -90,6 +97,23 @@ public final class StagedTransfer {
 
     public long snapshotChunks() {
         return position.snapshotChunks();
+    }
+
+    /** One that an earlier process began is. */
+    public boolean isOlderThan(long millis) {
+        return !isEmpty() && begunMillis <= env.nowMillis() - millis;
+    }
+
+    /** What its first keys have been brought up to. */
+    public ClockMap oldestMap() {
+        return position.hasEndedAPass() && !pipeline.floor().isEmpty() ? pipeline.floor() : position.firstMap();
+    }
+
+    /** Those heads of its snapshots whose lineage has arrived. */
+    public ClockMap knownClocks() {
+        return ClockMap.of(position.ceiling().heads().stream()
+                .filter(head -> env.lineage().knows(head.clock()))
+                .toList());
     }
 
     public boolean isCompacted() {
@@ -198,6 +222,11 @@ public final class StagedTransfer {
     }
 
     private void fail(DiscardReason cause) {
+        if (cause == DiscardReason.DISK_FULL && position.entriesBeforeTail() > 0 && !hasReachedCeiling()) {
+            shunsTail = true;
+            keepFirst(position.entriesBeforeTail());
+            return;
+        }
         env.report(new ReplicaEvent.TransferDiscarded(cause));
         failure = cause;
         if (cause == DiscardReason.DISK_FULL) {

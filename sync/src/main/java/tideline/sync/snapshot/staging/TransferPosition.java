@@ -14,6 +14,8 @@ final class TransferPosition {
     private boolean compacted;
     private ClockMap ceiling = ClockMap.EMPTY;
 
+    private ClockMap firstMap = ClockMap.EMPTY;
+    private long entriesBeforeTail;
     private boolean isInPass;
     private boolean hasEndedAPass;
     private byte[] nextKey = FIRST_KEY;
@@ -63,6 +65,16 @@ final class TransferPosition {
         return ceiling;
     }
 
+    /** Of the first snapshot that has completed any key, or else of the latest. */
+    ClockMap firstMap() {
+        return firstMap;
+    }
+
+    /** 0 unless the last entries are blocks of writes. */
+    long entriesBeforeTail() {
+        return isInPass || entriesBeforeTail == entries ? 0 : entriesBeforeTail;
+    }
+
     boolean isInPass() {
         return isInPass;
     }
@@ -95,6 +107,7 @@ final class TransferPosition {
     private void start(SpoolEntry.Start start) {
         compacted = entries == 0 ? start.compacted() : compacted;
         entriesBeforeLastSnapshot = entries;
+        firstMap = hasEndedAPass || nextKey.length > 0 ? firstMap : start.map();
         ceiling = ceiling.join(start.map(), lineage);
         isInPass = true;
         snapshotId = start.snapshotId();
@@ -105,6 +118,7 @@ final class TransferPosition {
     private void endPass() {
         isInPass = false;
         hasEndedAPass = true;
+        entriesBeforeTail = entries + 1;
         nextKey = FIRST_KEY;
         snapshotId = 0;
         snapshotChunks = 0;
