@@ -15,11 +15,11 @@ Neighbours exchanged only deltas, and a train followed only one whose log overla
 ## Mend
 
 A train that lists no depot also follows a neighbour across a gap, if that has a path to a depot, and takes a snapshot from it (`ParentCandidate`). Its own writes go up as a delta meanwhile.
-If it is the parent that is below the cutoff, after damage to the child's log, the parent takes a snapshot once the child has stayed for 10 s (`SnapshotAcceptance`). Trains that list depots go there, as before.
+If it is the parent that is below the cutoff, after damage to the child's log, the parent takes a snapshot once the child has stayed for 10 s, if its settings name that child's address (`SnapshotAcceptance`). Trains that list depots go there, as before.
 
 ## Test
 
-`NeighboursTest.suchTrainsTakeASnapshotFromANeighbour…`, with two such trains in a row and a delete that has been reclaimed, and `andSendOneIfTheirOwnLogHasLostUnsentWrites`.
+`NeighboursTest.suchTrainsTakeASnapshotFromANeighbour…`, with two such trains in a row and a delete that has been reclaimed, and `andSendOneIfTheirOwnLogHasLostUnsentWrites`. The script passes in both modes.
 
 ## Attack
 
@@ -27,4 +27,4 @@ None yet.
 
 ## Cost
 
-Both trains need version 5 of the links. The neighbour scans its store and spools the snapshot. A stolen neighbour can now offer a train a snapshot, as it always could a depot.
+Both trains need version 5 of the links. The neighbour scans its store and spools the snapshot. A stolen neighbour can now read a train's whole store, and send a snapshot to one that lists no depot or names it, as it always could with a depot.

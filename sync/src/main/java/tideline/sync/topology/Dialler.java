@@ -141,6 +141,11 @@ final class Dialler {
                         && met.stream().noneMatch(contact -> contact.address().equals(route.address)));
     }
 
+    /** Whether it has answered at one of these. */
+    boolean hasReachedAt(String name, List<String> addresses) {
+        return routes.stream().anyMatch(route -> name.equals(route.name) && addresses.contains(route.address));
+    }
+
     boolean hasReached(String name) {
         return routes.stream().anyMatch(route -> name.equals(route.name));
     }

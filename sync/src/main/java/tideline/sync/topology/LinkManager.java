@@ -119,7 +119,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
         stateTracker.open(around);
         heartbeats = new HeartbeatSender(env, stateTracker, around);
         gapAnnouncer = new GapAnnouncer(env, stateTracker, knownDepots, around);
-        snapshotAcceptance = new SnapshotAcceptance(env, dialler, fleet, knownDepots);
+        snapshotAcceptance = new SnapshotAcceptance(env, dialler, neighbourDialler, fleet, knownDepots);
         neighboursFound(List.of());
     }
 

@@ -27,6 +27,7 @@ final class SnapshotAcceptance {
 
     private final Environment env;
     private final Dialler dialler;
+    private final Dialler neighbourDialler;
     private final FleetMembership fleet;
     private final KnownDepots depots;
     private final long startedMillis;
@@ -36,10 +37,12 @@ final class SnapshotAcceptance {
     /** When each train was first turned down for an absent fellow's sake. Its link may never last as long as that wait. */
     private final Map<String, Long> firstOfferedMillis = new HashMap<>();
 
-    SnapshotAcceptance(Environment env, Dialler dialler, FleetMembership fleet, KnownDepots depots) {
+    SnapshotAcceptance(
+            Environment env, Dialler dialler, Dialler neighbourDialler, FleetMembership fleet, KnownDepots depots) {
         this.fleet = fleet;
         this.env = env;
         this.dialler = dialler;
+        this.neighbourDialler = neighbourDialler;
         this.depots = depots;
         startedMillis = env.nowMillis();
     }
@@ -59,7 +62,7 @@ final class SnapshotAcceptance {
         if (!env.isDepot()) {
             return !offering.link().isNeighbour()
                     || env.settings().peers().isEmpty()
-                    || isLeftByNeighbour(offering, offeredMillis);
+                    || isOnlyWayOutFor(offering, offeredMillis);
         }
         List<Session> fellows = sessions.stream()
                 .filter(other -> other != offering && other.isDepot())
@@ -96,9 +99,15 @@ final class SnapshotAcceptance {
                 && accepts(session, offeredMillis, sessions, restoring);
     }
 
-    /** A child that has a depot of its own goes there once deltas will not do. One that stays has no other way out for its writes. */
-    private boolean isLeftByNeighbour(Session neighbour, long offeredMillis) {
-        return NeighbourTree.isChild(neighbour, env.name()) && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS;
+    /**
+     * A child that has a depot of its own goes there once deltas will not do, so one that stays has none. A snapshot can do
+     * more harm than a delta, so it must be a neighbour that the settings name.
+     */
+    private boolean isOnlyWayOutFor(Session neighbour, long offeredMillis) {
+        return NeighbourTree.isChild(neighbour, env.name())
+                && neighbourDialler.hasReachedAt(
+                        neighbour.link().name(), env.settings().neighbours())
+                && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS;
     }
 
     private boolean hasWaitedEnough(Session train, long offeredMillis) {
