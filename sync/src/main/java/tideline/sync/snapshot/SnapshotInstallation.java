@@ -192,7 +192,7 @@ public final class SnapshotInstallation {
         fruitlessStarts = staged.snapshotId() == 0 || !Arrays.equals(key, startedAtKey) ? 0 : fruitlessStarts + 1;
         startedAtKey = key;
         reachedKeyMillis = fruitlessStarts == 0 ? env.nowMillis() : reachedKeyMillis;
-        needsSmallSteps = !staged.isEmpty() && (needsSmallSteps || fruitlessStarts >= MOST_FRUITLESS_STARTS);
+        needsSmallSteps = !staged.isEmpty() && (needsSmallSteps || fruitlessStarts > MOST_FRUITLESS_STARTS);
         staged.add(start);
         if (start.compacted()
                 && fruitlessStarts >= MOST_FRUITLESS_STARTS
