@@ -170,9 +170,9 @@ public final class SnapshotInstallation {
         return staged;
     }
 
-    /** Whether this transfer has kept beginning again at one key, at whichever sources. */
+    /** Whether the pass that is under way has kept beginning again at one key, at whichever sources. */
     public boolean needsSmallSteps() {
-        return needsSmallSteps && !staged.isEmpty() && !staged.isCompacted();
+        return needsSmallSteps && staged.snapshotId() != 0 && !staged.isCompacted();
     }
 
     public boolean hasRoom() {
@@ -192,7 +192,7 @@ public final class SnapshotInstallation {
         fruitlessStarts = staged.snapshotId() == 0 || !Arrays.equals(key, startedAtKey) ? 0 : fruitlessStarts + 1;
         startedAtKey = key;
         reachedKeyMillis = fruitlessStarts == 0 ? env.nowMillis() : reachedKeyMillis;
-        needsSmallSteps = !staged.isEmpty() && (needsSmallSteps || fruitlessStarts > MOST_FRUITLESS_STARTS);
+        needsSmallSteps = staged.snapshotId() != 0 && (needsSmallSteps || fruitlessStarts > MOST_FRUITLESS_STARTS);
         staged.add(start);
         if (start.compacted()
                 && fruitlessStarts >= MOST_FRUITLESS_STARTS
