@@ -21,6 +21,9 @@ final class SharedLag {
 
     private List<String> absentAtNextHeartbeat = List.of();
     private ClockMap overdue = ClockMap.EMPTY;
+    /** Whether the last heartbeat has been judged as a stream's. Its sender may have been put on standby only for its silence since. */
+    private boolean wereLagsStreamed;
+
     private int firstUnreadable;
     private @Nullable UpstreamLag shared;
 
@@ -30,6 +33,7 @@ final class SharedLag {
 
     void onHeartbeat(List<UpstreamLag> latest) {
         lags = latest;
+        wereLagsStreamed = false;
         absent = lags.isEmpty() ? List.of() : absentAtNextHeartbeat;
         if (!isPeerBehindLinkedDepot()) {
             onOverdue(ClockMap.EMPTY);
@@ -51,6 +55,7 @@ final class SharedLag {
      * @param isLate whether the stream has yet to bring what the peer has caught up on
      */
     void updateStreaming(boolean isLate) {
+        wereLagsStreamed = true;
         if (!lags.isEmpty()) {
             UpstreamLag lacked = lacked(true);
             // Until a map has said what the peer is late for, holding its witness proves nothing.
@@ -63,7 +68,7 @@ final class SharedLag {
     /** Without a stream only what this replica really lacks counts, or one late depot would mark a whole mesh. */
     void updateOnStandby(ClockMap heldByPeer) {
         if (!lags.isEmpty()) {
-            shared = lacked(false);
+            shared = lacked(wereLagsStreamed);
         } else if (shared != null) {
             Tag witness = shared.witness();
             boolean isOnItsWay = heldByPeer.headTick(witness.clock()) >= witness.tick() && !readable.covers(witness);

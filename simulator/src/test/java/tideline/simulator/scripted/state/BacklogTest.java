@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.state;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -121,6 +122,33 @@ class BacklogTest extends StateScript {
         fleet.network().isolate(source);
 
         stay(CATCHING_UP, ofSeconds(8), train);
+        finish();
+    }
+
+    /** Its fellow stops wanting a stream from a depot that has fallen silent, some seconds before their link ends. */
+    @RepeatedTest(SEEDS)
+    void aLagThatNamesNoWriteStandsWhileItsTellerIsSilent() {
+        List<Machine> depots = addChain(4);
+        Machine source = depots.getFirst();
+        Machine beyond = depots.get(2);
+        fleet.converge();
+        byte[] noise = new byte[60_000];
+        fleet.random().nextBytes(noise);
+        fleet.network().setRoute(source, depots.get(1), NetworkRoute.slow(1));
+        save(
+                source,
+                Op.PUT,
+                Merge.KEEP,
+                "photo",
+                Field.of("jpeg", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        fleet.runFor(ofSeconds(15));
+        assertEquals(CATCHING_UP, beyond.state());
+
+        fleet.network().separate(depots.get(1), beyond);
+        for (int step = 0; step < 80; step++) {
+            fleet.runFor(ofMillis(100));
+            assertEquals(CATCHING_UP, beyond.state());
+        }
         finish();
     }
 
