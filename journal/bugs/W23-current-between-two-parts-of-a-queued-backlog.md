@@ -16,10 +16,12 @@ The depot behind it dropped the lag once it held what was named, which was only 
 ## Mend
 
 Both lags are told (`HeartbeatSender`).
+A depot also dropped such a lag 2.5 s after its teller fell silent, when it stopped wanting that stream, and said `current` until the link ended (random fleet 167). The last heartbeat of a stream now stands until the next (`SharedLag`).
 
 ## Test
 
 `BacklogTest.holdingAllThatALagNamesIsNotEnough…` failed on ten seeds of ten without the mend, and passes on twenty with it.
+`aLagThatNamesNoWriteStandsWhileItsTellerIsSilent` failed on all three of its seeds without the second mend.
 
 ## Attack
 

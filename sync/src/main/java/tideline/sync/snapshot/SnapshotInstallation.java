@@ -73,7 +73,7 @@ public final class SnapshotInstallation {
     private byte[] startedAtKey = {};
     private int fruitlessStarts;
     private long reachedKeyMillis;
-    private boolean needsSmallSteps;
+    private boolean takesSmallSteps;
 
     /**
      * An install raises the cutoff, and a depot below that cannot take this replica's own writes by delta. So a compacted
@@ -172,7 +172,9 @@ public final class SnapshotInstallation {
 
     /** Whether the pass that is under way has kept beginning again at one key, at whichever sources. */
     public boolean needsSmallSteps() {
-        return needsSmallSteps && staged.snapshotId() != 0 && !staged.isCompacted();
+        boolean isStuck = fruitlessStarts > MOST_FRUITLESS_STARTS
+                && Arrays.equals(staged.progress().nextKey(), startedAtKey);
+        return (takesSmallSteps || isStuck) && staged.snapshotId() != 0 && !staged.isCompacted();
     }
 
     public boolean hasRoom() {
@@ -188,11 +190,12 @@ public final class SnapshotInstallation {
             uploadFirst = toUpload();
             listener.onBegun();
         }
+        takesSmallSteps = needsSmallSteps();
         byte[] key = staged.progress().nextKey();
         fruitlessStarts = staged.snapshotId() == 0 || !Arrays.equals(key, startedAtKey) ? 0 : fruitlessStarts + 1;
         startedAtKey = key;
         reachedKeyMillis = fruitlessStarts == 0 ? env.nowMillis() : reachedKeyMillis;
-        needsSmallSteps = staged.snapshotId() != 0 && (needsSmallSteps || fruitlessStarts > MOST_FRUITLESS_STARTS);
+
         staged.add(start);
         if (start.compacted()
                 && fruitlessStarts >= MOST_FRUITLESS_STARTS
