@@ -16,7 +16,7 @@ and went on taking from those that had been chosen. A probe could do that at 0b2
 
 ## Mend
 
-Where a depot has several backlogs, each starts with the smallest window, and starts so again after a wait. A message is at most a quarter of the window, and a block that is over twice that goes in parts.
+Where a depot has several backlogs, and at most ten run, each starts with the smallest window, and starts so again after a wait. A message is at most a quarter of the window, and a block that is over twice that goes in parts.
 A first attempt, which made only the messages of trials small, failed the scenario when a probe stopped a train.
 
 The same work mended the faults by which `DepotLinkTest` and `SlowDepotTest` failed on other seeds. [The journal](../depot-link.md#faults-that-only-other-seeds-showed) has them.
@@ -33,3 +33,4 @@ None yet.
 ## Cost
 
 A backlog that starts beside others takes two more round trips to reach its rate. One that gets less than about 30 Mbit/s is sent smaller messages, and the depot unpacks a large block once for each part.
+The first version did that for any number of trains, and 700 weak ones cost the depot nine times the work (`WeakLinksTest.manyWeakTrainsAreSentWholeBlocks`).

@@ -81,7 +81,7 @@ public abstract class StreamSender<T> implements BacklogSender {
 
     /** How large the next message should be at most. On a narrow link, a usual one can take many seconds. */
     protected final int mostMessageBytes() {
-        return scheduler.mayBeStopped(this) ? window.smallMessageBytes() : Integer.MAX_VALUE;
+        return scheduler.goesInSmallSteps(this) ? window.smallMessageBytes() : Integer.MAX_VALUE;
     }
 
     protected final boolean hasRoom() {

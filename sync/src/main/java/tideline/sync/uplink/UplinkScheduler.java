@@ -44,6 +44,9 @@ public final class UplinkScheduler {
     /** One more runs while there is room for this much of it. */
     private static final double LEAST_ROOM = 0.5;
 
+    /** Each small step may unpack a large block. And where it takes more than these to fill the link, their own are the limit. */
+    private static final int MOST_IN_SMALL_STEPS = 10;
+
     private record Interrupted(ScheduledBacklog backlog, long leftMillis) {}
 
     private final Environment env;
@@ -54,6 +57,9 @@ public final class UplinkScheduler {
 
     /** In order of rank. Replaced and never changed, since a sender may leave while they are being visited. */
     private List<ScheduledBacklog> ranked = List.of();
+
+    /** Of the backlogs that are not urgent. */
+    private int runningCount;
 
     private boolean awaitsTokens;
     private long movingUntilMillis = Long.MIN_VALUE;
@@ -84,7 +90,7 @@ public final class UplinkScheduler {
             more.add(backlog);
             choose(more);
         }
-        if ((isNew || !backlog.isRunning()) && mayBeStopped(sender)) {
+        if ((isNew || !backlog.isRunning()) && goesInSmallSteps(sender)) {
             sender.startSlowly();
         }
         if (backlog.isRunning() && !hasTokens()) {
@@ -95,11 +101,14 @@ public final class UplinkScheduler {
     }
 
     /**
-     * Whether the sender may be stopped at any moment. What it has left on the way by then holds up the confirmations of
-     * its peer's own writes, and hides from a probe that it has stopped.
+     * Whether the sender should have little on the way, since it is one of a few that share the link and may be stopped at
+     * any moment. What it has left on the way by then holds up the confirmations of its peer's own writes.
      */
-    public boolean mayBeStopped(BacklogSender sender) {
-        return ranked.size() > 1 && bySender.get(sender) instanceof ScheduledBacklog backlog && !backlog.isUrgent();
+    public boolean goesInSmallSteps(BacklogSender sender) {
+        return ranked.size() > 1
+                && runningCount <= MOST_IN_SMALL_STEPS
+                && bySender.get(sender) instanceof ScheduledBacklog backlog
+                && !backlog.isUrgent();
     }
 
     /** A sender has finished reading a message. */
@@ -213,6 +222,9 @@ public final class UplinkScheduler {
             backlog.run(runs);
             room -= backlog.isUrgent() ? 0 : weight;
         }
+        runningCount = (int) ranked.stream()
+                .filter(backlog -> backlog.isRunning() && !backlog.isUrgent())
+                .count();
     }
 
     private void tellPlaces() {

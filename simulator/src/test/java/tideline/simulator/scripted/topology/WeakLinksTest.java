@@ -14,6 +14,7 @@ import tideline.log.LogLimits;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.block.Block;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.scripted.Storm;
@@ -22,6 +23,7 @@ import tideline.simulator.world.NetworkRoute;
 import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.SyncTuning;
+import tideline.sync.wire.Message;
 
 /** A peer on a good link is served within seconds, whatever the other peers' links do. */
 class WeakLinksTest extends Script {
@@ -60,6 +62,33 @@ class WeakLinksTest extends Script {
         assertTrue(
                 fleet.timeline().runUntil(() -> healthy.getFirst().shown().containsAll(saved), 15_000),
                 fleet::toString);
+    }
+
+    /** Each part of a block costs the depot as much work as the whole. */
+    @RepeatedTest(1)
+    void manyWeakTrainsAreSentWholeBlocks() {
+        fleet.catchUp(CatchUpMode.EXACT);
+        Storm storm = new Storm(fleet, Storm.TUNING);
+        Machine depot = fleet.at("depot-1");
+        List<Machine> weak = storm.addTrains(30, "depot-1");
+        fleet.converge();
+        storm.leave(weak);
+        weak.forEach(train -> fleet.network().setRoute(depot, train, WEAK));
+        for (int batch = 0; batch < 10; batch++) {
+            save(depot, 200);
+        }
+        storm.bringBack(weak, 0);
+        fleet.runFor(ofSeconds(15));
+
+        List<Integer> sizes = new ArrayList<>();
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (message instanceof Message.Writes writes && writes.backlog() && weak.contains(to)) {
+                writes.blocks().forEach(block -> sizes.add(Block.parse(block).writeCount()));
+            }
+        });
+        fleet.runFor(ofSeconds(10));
+
+        assertTrue(sizes.stream().mapToInt(size -> size).average().orElseThrow() > 150, sizes::toString);
     }
 
     /** A usual message would take a third of this link seven seconds. */
