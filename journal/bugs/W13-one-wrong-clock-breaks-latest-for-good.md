@@ -36,7 +36,7 @@ In the records that a wrong clock wrote to, ranking is as good as above and no b
 ## Test
 
 `WrongWallClockTest` has a case for each rule but the 503, which is in `StoreFaultTest`, and the new clock after 65,536 records, in `LiveValueCacheTest`. `StampAudit` knows every stamp exactly, in all simulated runs.
-The three cases of a depot that is ahead and writes, that of the very record, and that of the 503 fail at 85565ec.
+`lab/planted/stamp-from-far-ahead-spreads.patch` puts the bug back, and the second random seed caught it. The three cases of a depot that is ahead and writes, that of the very record, and that of the 503 fail at 85565ec.
 The script as it was, with a depot ten years ahead and two trains, passes with and without its write. So do both modes of `one-wrong-clock-breaks-latest-for-good`, and a train that is two minutes slow still wins. The script now shows what is left.
 
 ## Attack
