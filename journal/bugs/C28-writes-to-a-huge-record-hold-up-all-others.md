@@ -18,7 +18,7 @@ Writes were prepared on the commit lane, however much of their records that had 
 
 A commit now weighs each record before it reads it, and gives up beyond 32 MB (`CommitWork`). The heaviest requests are then *drafted* on a lane of their own (`HeavyRequests`), with made-up ticks, and get their real ticks and stamps in a later commit.
 Until then, other local writes to the same records wait, since a clock's write must have seen its earlier ones. All other writes go on. A remote write that arrives meanwhile is concurrent, just as one that arrives during an fsync always was.
-Conditions are checked on the view that the draft is made from. If the clock is left meanwhile, the draft is made again.
+Conditions are checked on the view that the draft is made from, and again in the commit. If one has changed, or the clock has been left, the draft is made again.
 
 ## Test
 
@@ -28,6 +28,7 @@ The script passes: on a busy machine a small write waited 2.3 s beside the batch
 ## Attack
 
 Of the first mend: six wide patches in one batch, to a record with 21,000 conflicts, gave the same values and conflicts as the same patches sent one by one.
+The drafts first checked conditions only once, so a `latest` line with a stale ETag erased a value that had arrived meanwhile. `HeavyWritesTest.itsConditionIsCheckedAgain…` fails without the second check.
 
 ## Cost
 

@@ -123,9 +123,10 @@ public final class TestReplica implements AutoCloseable {
 
     private List<Write> finish(Draft draft, long wallMillis) {
         openClock();
-        List<Write> writes = draft.finish(next, new WallTime(wallMillis)).blocks().stream()
-                .flatMap(block -> block.writes().stream())
-                .toList();
+        List<Write> writes =
+                Objects.requireNonNull(draft.finish(next, new WallTime(wallMillis), _ -> true)).blocks().stream()
+                        .flatMap(block -> block.writes().stream())
+                        .toList();
         note(writes);
         draft.show();
         return writes;

@@ -2,7 +2,9 @@ package tideline.simulator.store;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
@@ -17,6 +19,7 @@ import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.store.api.Draft;
 import tideline.store.api.TooHeavyException;
+import tideline.store.api.View;
 
 /** A {@link MemoryStore}'s draft. There a {@code keep} edit is heavy if its record's id says so. */
 public final class MemoryDraft implements Draft {
@@ -58,7 +61,10 @@ public final class MemoryDraft implements Draft {
     }
 
     @Override
-    public Finished finish(Tag first, WallTime now) {
+    public @Nullable Finished finish(Tag first, WallTime now, Predicate<View> isStillRight) {
+        if (!isStillRight.test(store.shown())) {
+            return null;
+        }
         List<Edit> readingNothing = edits.stream()
                 .map(edit -> new Edit(edit.op(), Merge.LATEST, edit.key(), edit.fields(), List.of()))
                 .toList();

@@ -3,7 +3,9 @@ package tideline.simulator.world;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
@@ -55,7 +57,7 @@ final class CheckedDraft implements Draft {
     }
 
     @Override
-    public Finished finish(Tag first, WallTime now) {
+    public @Nullable Finished finish(Tag first, WallTime now, Predicate<View> isStillRight) {
         StoreContents before = shown.get();
         before.writes()
                 .minus(seen.writes())
@@ -66,7 +68,10 @@ final class CheckedDraft implements Draft {
                                 || edits.stream().noneMatch(edit -> edit.key().equals(since.key())),
                         "%s overtook a draft for its record",
                         since));
-        Finished finished = draft.finish(first, now);
+        Finished finished = draft.finish(first, now, isStillRight);
+        if (finished == null) {
+            return null;
+        }
         List<Write> writes = finished.blocks().stream()
                 .flatMap(block -> block.writes().stream())
                 .toList();

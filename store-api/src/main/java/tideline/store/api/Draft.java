@@ -1,6 +1,8 @@
 package tideline.store.api;
 
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.block.Block;
@@ -14,8 +16,11 @@ public interface Draft extends AutoCloseable {
      * Gives the edits ticks and stamps, as {@link Store#prepare} does. Changes nothing that is shown. At most once.
      *
      * @param first of the clock that the draft was made for, which is in the lineage by now
+     * @param isStillRight is given the very view whose stamps the writes will outrank
+     * @return null if that says no
      */
-    Finished finish(Tag first, WallTime now);
+    @Nullable
+    Finished finish(Tag first, WallTime now, Predicate<View> isStillRight);
 
     /** As {@link Store#applyLocal}, once those blocks are logged. If the disk is full, it must be called again. */
     void show();

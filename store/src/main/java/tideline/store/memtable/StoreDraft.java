@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
@@ -24,6 +25,7 @@ import tideline.record.merge.RecordState;
 import tideline.record.origin.RecordEdits;
 import tideline.record.origin.WriteDraft;
 import tideline.store.api.Draft;
+import tideline.store.api.View;
 import tideline.store.rocks.SpillFile;
 import tideline.store.rocks.StagedFiles;
 
@@ -71,11 +73,14 @@ public final class StoreDraft implements Draft {
     }
 
     @Override
-    public Finished finish(Tag first, WallTime now) {
+    public @Nullable Finished finish(Tag first, WallTime now, Predicate<View> isStillRight) {
         WriteDraft lists = Objects.requireNonNull(draft, "the draft is closed");
         target.makeRoom().run();
         long[] stamps;
         try (StoreView view = target.views().get()) {
+            if (!isStillRight.test(view)) {
+                return null;
+            }
             stamps = target.liveValues().stampsFor(view, lists.copies(), first.clock(), now);
         }
         if (lists.heapBytes() > MOST_ON_HEAP_BYTES) {

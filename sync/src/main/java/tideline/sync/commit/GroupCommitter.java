@@ -43,7 +43,7 @@ public final class GroupCommitter {
 
     private record NoRoom(long roomBytes) implements Attempt {}
 
-    /** Its clock has been left since. */
+    /** Its clock has been left since, or a condition has changed. */
     private record StaleDraft() implements Attempt {}
 
     /** Its writes are logged, and the store had no room to show them. */

@@ -140,7 +140,7 @@ final class LogWriter {
     }
 
     /**
-     * Logs a draft's writes, which the draft must then show. Null if it has to be made again, for another clock.
+     * Logs a draft's writes, which the draft must then show. Null if it has to be made again, for another clock or other conditions.
      *
      * @throws DiskFullException if nothing was logged
      * @throws RequestFault likewise
@@ -153,11 +153,14 @@ final class LogWriter {
         }
         Draft.Finished finished;
         try {
-            finished = drafted.draft().finish(nextTag(), now.stampTime());
+            finished = drafted.draft().finish(nextTag(), now.stampTime(), drafted.preconditions()::stillHoldIn);
         } catch (DiskFullException | StoreFailedException notTheRequests) {
             throw notTheRequests;
         } catch (RuntimeException e) {
             throw new RequestFault(e);
+        }
+        if (finished == null) {
+            return null;
         }
         List<WriteOutcome> answers = drafted.preconditions().outcomes(finished.tags());
         if (!finished.blocks().isEmpty()) {

@@ -49,6 +49,13 @@ final class Preconditions {
         return admitted;
     }
 
+    /** Whether a later view admits the same requests. A peer's write may have come to their records since. */
+    boolean stillHoldIn(View later) {
+        var again = new Preconditions(requests);
+        again.admit(later);
+        return again.failures.equals(failures);
+    }
+
     /** The answer to each request, given the tags of the admitted edits. */
     List<WriteOutcome> outcomes(List<Tag> tags) {
         List<WriteOutcome> outcomes = new ArrayList<>();

@@ -14,6 +14,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Precondition;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.store.MemoryDraft;
 import tideline.simulator.world.Machine;
@@ -73,6 +74,32 @@ class HeavyWritesTest extends Script {
         finish();
         assertEquals(List.of(Field.of("old", "2")), read(train, HEAVY).body());
         assertEquals(List.of(), read(train, HEAVY).conflicts());
+    }
+
+    @RepeatedTest(SEEDS)
+    void itsConditionIsCheckedAgainWhenItIsCommitted() {
+        var absent = new Edit(
+                Op.PUT,
+                Merge.LATEST,
+                new Key(key.collection(), "new"),
+                List.of(),
+                List.of(),
+                new Precondition.Absent());
+        var heavy = new Edit(Op.PATCH, Merge.KEEP, key, List.of(), List.of());
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        depot.loop().run(() -> depot.replica().write(List.of(heavy, absent), outcomes::add));
+        fleet.runFor(ofSeconds(5));
+        // The train's write is logged before the draft is made, and shown only between that and its commit.
+        depot.slowDown(Lane.APPLY, 7_000, 7_001);
+        save(train, Op.PUT, Merge.LATEST, "new", Field.of("severity", "5"));
+        fleet.runFor(ofSeconds(2));
+        depot.slowDown(Lane.COMMIT, 7_000, 7_001);
+        fleet.runUntil(() -> !outcomes.isEmpty());
+        depot.workWithoutDelay();
+        finish();
+
+        assertEquals(List.of(new WriteOutcome.PreconditionFailed(1)), outcomes);
+        assertEquals(List.of(Field.of("severity", "5")), read(train, "new").body());
     }
 
     @RepeatedTest(1)
