@@ -70,6 +70,7 @@ public final class Operator {
         }
         // Damage can leave a gap whose writes nothing names, so that no train can be known to have filled it.
         Optional<Machine> damaged = depots.stream()
+                .filter(Machine::hasHadDamage)
                 .filter(depot -> gapsOf(depot).claims().isEmpty()
                         && depot.status().waitingFor().stream()
                                 .anyMatch(wait -> wait.reason() == Wait.Reason.LOST_WRITES))
