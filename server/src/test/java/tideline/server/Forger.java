@@ -86,6 +86,12 @@ final class Forger implements AutoCloseable {
         }
     }
 
+    /** In one message, and without waiting for the victim to log them. */
+    void push(List<byte[]> blocks) throws IOException {
+        answer(Verdict.Kind.DELTA);
+        send(new Message.Writes(stream, ++messages, false, blocks));
+    }
+
     /** Of no records at all, and with every tombstone reclaimed. Returns once the victim says that it holds that map. */
     void installSnapshotOf(ClockMap map) throws IOException {
         answer(Verdict.Kind.BELOW_CUTOFF);

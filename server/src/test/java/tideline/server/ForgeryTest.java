@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +18,7 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.record.Field;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
 
@@ -156,6 +158,37 @@ class ForgeryTest {
         List<Write> rows = List.of(Forger.put(8, 1, 1, "a"), Forger.put(9, 1, 3, "a"), Forger.put(8, 2, 2, "a"));
         try (var thief = new Forger(depot, ClockMap.EMPTY)) {
             assertFalse(thief.upload(Blocks.encode(rows, lineage).getFirst().bytes()));
+        }
+    }
+
+    /** Each message is a few megabytes, and takes minutes to check. */
+    @Test
+    void blocksThatUnpackToGigabytesHoldUpNoOtherUpload() throws Exception {
+        Write small = Forger.put(7, 1, 1, "a");
+        var large = new Write(
+                small.tag(),
+                1,
+                small.op(),
+                small.merge(),
+                small.key(),
+                List.of(Field.of("by", '"' + "x".repeat(30_000_000) + '"')),
+                List.of());
+        try (var train = TestServer.train(dir, "train-1", depot.listenAddress());
+                var first = new Forger(depot, ClockMap.EMPTY);
+                var second = new Forger(depot, ClockMap.EMPTY);
+                var third = new Forger(depot, ClockMap.EMPTY);
+                var fourth = new Forger(depot, ClockMap.EMPTY)) {
+            eventually("the train links", () -> isCurrent(train));
+            List<byte[]> blocks =
+                    Collections.nCopies(5_000, first.blockOf(List.of(large)).bytes());
+            for (Forger thief : List.of(first, second, third, fourth)) {
+                thief.push(blocks);
+            }
+            for (int round = 0; round < 10; round++) {
+                train.put(note("b") + "?wait_for=peer&timeout=20s", "{\"text\":\"" + "y".repeat(20_000) + "\"}")
+                        .expect(200);
+                Thread.sleep(100);
+            }
         }
     }
 

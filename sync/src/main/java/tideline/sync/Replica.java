@@ -405,6 +405,7 @@ public final class Replica {
             snapshots.tick(needsRoom);
             installation.tick(permit.isTaken());
             salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::heldByPeers : List::of);
+            depots.takeRevoked().forEach(reclaimer::forgetDepot);
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
             scrubber.tick(state(), links);
             settle();

@@ -3,10 +3,8 @@ package tideline.sync.delta;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
-import tideline.base.bytes.MalformedException;
 import tideline.clock.Stamps;
 import tideline.clock.TickRanges;
 import tideline.record.block.Block;
@@ -14,8 +12,10 @@ import tideline.record.block.Blocks;
 import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.RemoteBatch;
+import tideline.sync.delta.BlockChecks.Checked;
+import tideline.sync.delta.BlockChecks.Sound;
+import tideline.sync.delta.BlockChecks.Unsound;
 import tideline.sync.host.Environment;
-import tideline.sync.host.Lane;
 import tideline.sync.model.LinkCounters;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.stream.EtaEstimator;
@@ -36,11 +36,6 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     /** A message that waits this long for the log waits behind others, and not just for an fsync. */
     private static final long BUSY_MILLIS = 300;
 
-    /** Verifying so little takes the loop less time than waking another thread would. */
-    private static final int TINY_BYTES = 1 << 10;
-
-    private static final int TINY_RAW_BYTES = 8 << 10;
-
     /** What a message takes of the heap besides its bytes, and each block in it too. */
     private static final int OVERHEAD_BYTES = 256;
 
@@ -58,12 +53,6 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         void onCounted(long freshWrites, long duplicates);
     }
 
-    private sealed interface Checked {}
-
-    private record Sound(List<Block> blocks) implements Checked {}
-
-    private record Unsound(String problem) implements Checked {}
-
     private static final class Arrival {
         final long through;
         final boolean backlog;
@@ -73,11 +62,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         @Nullable
         Checked checked;
 
-        /** Emptied if the stream ends first, since a lane's queue would keep them. */
-        volatile List<byte[]> blocks;
-
         Arrival(Writes writes) {
-            blocks = writes.blocks();
             through = writes.through();
             backlog = writes.backlog();
             sizeBytes =
@@ -97,6 +82,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     private final ReceiveWindow window;
     private final EtaEstimator eta;
     private final ApplyRate applyRate;
+    private final BlockChecks checks;
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
     private long loggedThrough = -1;
     private long loggedWrites;
@@ -140,6 +126,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         this.reply = reply;
         window = new ReceiveWindow(peer, reply.stream());
         eta = new EtaEstimator(env.nowMillis(), reply.verdict().missingWrites());
+        checks = new BlockChecks(env);
         applyRate = new ApplyRate(env.host().processors(), env.nowMillis());
         if (reply.verdict().missingWrites() > 0) {
             env.counters().deltasReceived++;
@@ -158,13 +145,7 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
         movedMillis = unloggedSinceMillis.isEmpty() ? env.nowMillis() : movedMillis;
         unloggedSinceMillis.add(env.nowMillis());
         arrivals.add(arrival);
-        boolean isTiny = !writes.backlog() && arrival.sizeBytes <= TINY_BYTES && rawBytes(writes) <= TINY_RAW_BYTES;
-        if (isTiny || writes.blocks().isEmpty()) {
-            onChecked(arrival, check(writes.blocks()));
-        } else {
-            Lane lane = writes.backlog() ? Lane.BULK : Lane.LIVE;
-            env.loop().offload(lane, () -> check(arrival.blocks), checked -> onChecked(arrival, checked));
-        }
+        checks.check(writes.blocks(), arrival.sizeBytes, writes.backlog(), checked -> onChecked(arrival, checked));
         return true;
     }
 
@@ -239,30 +220,11 @@ public final class DeltaReceiver implements StreamReceiver, RemoteBatch.Origin {
     @Override
     public void close() {
         closed = true;
-        arrivals.forEach(arrival -> arrival.blocks = List.of());
+        checks.cancel();
         arrivals.clear();
         unlogged.release(unloggedBytes);
         unloggedBytes = 0;
         committer.dropOrphans();
-    }
-
-    private static long rawBytes(Writes writes) {
-        return writes.blocks().stream()
-                .map(Block::parse)
-                .mapToLong(Block::rawBytes)
-                .sum();
-    }
-
-    private Checked check(List<byte[]> encoded) {
-        try {
-            List<Block> blocks = encoded.stream().map(Block::parseFromPeer).toList();
-
-            env.store().verify(blocks);
-            blocks.forEach(Block::requireParentsFirst);
-            return new Sound(blocks);
-        } catch (MalformedException e) {
-            return new Unsound("bad block: " + Objects.toString(e.getMessage()));
-        }
     }
 
     private void onChecked(Arrival arrival, Checked checked) {

@@ -1,5 +1,6 @@
 package tideline.sync.metadata;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,6 +42,8 @@ public final class KnownDepots {
     /** They count for nothing, but are kept, since a retirement may turn out to have been a thief's. */
     private final SortedMap<String, Sighting> retired = new TreeMap<>();
 
+    private final List<String> revoked = new ArrayList<>();
+
     public KnownDepots(Environment env, List<KnownDepot> saved) {
         this.env = env;
         for (KnownDepot depot : saved) {
@@ -75,14 +78,27 @@ public final class KnownDepots {
         }
         byName.putAll(retired);
         retired.clear();
-        byName.values()
-                .removeIf(depot -> !depot.isLinked() && env.host().revocations().isRevoked(depot.certificate()));
+        byName.entrySet().removeIf(entry -> {
+            boolean isRevoked = !entry.getValue().isLinked()
+                    && env.host().revocations().isRevoked(entry.getValue().certificate());
+            if (isRevoked && entry.getValue().isFellow()) {
+                revoked.add(entry.getKey());
+            }
+            return isRevoked;
+        });
         byName.forEach((name, depot) -> {
             if (!depot.isLinked() && isRetired.test(name)) {
                 retired.put(name, depot);
             }
         });
         byName.keySet().removeAll(retired.keySet());
+    }
+
+    /** The fellows that have been forgotten as revoked since the last call. */
+    public List<String> takeRevoked() {
+        List<String> names = List.copyOf(revoked);
+        revoked.clear();
+        return names;
     }
 
     public List<String> names() {

@@ -96,6 +96,10 @@ final class ReclaimCheckpoints {
         return isDepot && before == null;
     }
 
+    boolean forgetDepot(String name) {
+        return depots.remove(name) != null;
+    }
+
     void forgetDepotsSilentSince(long runningMillis) {
         depots.values().removeIf(depot -> depot.heardMillis() < runningMillis);
     }

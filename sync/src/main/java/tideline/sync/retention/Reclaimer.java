@@ -104,6 +104,11 @@ public final class Reclaimer {
         return checkpoints.holds().revision();
     }
 
+    /** A depot that is revoked comes back only on a new disk, if it was ever a depot at all. */
+    public void forgetDepot(String name) {
+        unsaved |= checkpoints.forgetDepot(name);
+    }
+
     public void noteReclaimedByDepot(ClockMap map) {
         reclaimedByDepot = map;
     }

@@ -135,6 +135,25 @@ class ReclaimingTest extends Script {
         finish();
     }
 
+    /** It may have been a stolen train, which called itself a depot for a moment. */
+    @RepeatedTest(SEEDS)
+    void butNotOnceItIsRevoked() {
+        depot = addDepots(2).getFirst();
+        Machine thief = fleet.addDepot("stolen", "depot-1");
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.runFor(ofSeconds(1));
+        fleet.network().isolate(thief);
+        putThenDelete();
+        fleet.runFor(AFTER.multipliedBy(3));
+        assertTrue(keepsTombstone(depot));
+
+        fleet.revoke(thief.certificate());
+
+        fleet.runFor(AFTER);
+        assertFalse(keepsTombstone(depot) || keepsTombstone(train));
+    }
+
     @RepeatedTest(SEEDS)
     void aWallClockThatIsPutRightBetweenTwoRunsAgesNothing() {
         List<Machine> depots = addDepots(2);
