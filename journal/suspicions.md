@@ -35,6 +35,9 @@ The audit's `indexed_answers_are_of_one_instant` holds each answer against one w
 **Each piece of a whole snapshot resends the whole lineage.** True, and mended: the requester names the clocks that it has (`SnapshotInstallTest.aLaterPieceLeavesOutTheLineage…`). The first piece's lineage must still come from one source.
 **A tail is never compacted, and may not fit the disk.** True, and it cost the whole transfer. Now only the tail is dropped, and a second pass takes its place (`InterruptedSnapshotTest.aSecondPassTakesThePlaceOfATailThatDoesNotFit`).
 **The log's index takes heap for each segment, in no share.** True: [22 KB for each](log-index.md), so a log of many days could have filled the heap. Beyond a quarter of the heap the log now counts as over its size (`TruncationTest.aLogWhoseIndexOutgrowsItsHeap…`).
+**In one flood of 4,000 connections, an honest client's new connection was closed with no answer.** It did not happen again in two more. By reading, a connection counted as idle, and could be closed to make room, until its thread got a core,
+though its request had arrived. That is mended (`HttpConnectionTest`), and is the likely cause, but not a proved one.
+
 ## Not settled yet
 
 From 0b2edc2:

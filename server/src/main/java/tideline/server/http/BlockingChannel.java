@@ -127,6 +127,10 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
         return part instanceof Head || (part instanceof Content content && content.last());
     }
 
+    boolean hasRequestWaiting() {
+        return parts.stream().flatMap(Optional::stream).findFirst().orElse(null) instanceof Head;
+    }
+
     /** Whether some of a request has come, but not all. */
     boolean isMidRequest() {
         return decoder.isMidRequest();

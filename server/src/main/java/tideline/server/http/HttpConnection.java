@@ -36,6 +36,7 @@ final class HttpConnection implements Runnable {
 
     private volatile long idleSinceNanos = System.nanoTime();
     private volatile long dispensableSinceNanos = idleSinceNanos;
+    private volatile boolean hasEnded;
 
     HttpConnection(Channel channel, Handler handler, BodyBudget budget, HeldPermits permits) {
         this(channel, new HandlerGate(handler, budget), permits);
@@ -55,7 +56,8 @@ final class HttpConnection implements Runnable {
 
     /** As {@link #idleSinceNanos}, but an answer that takes no token does not count, since a stranger can leave it unread. */
     long dispensableSinceNanos() {
-        return dispensableSinceNanos;
+        // On a busy machine its thread may take seconds to come to a request that has arrived.
+        return !hasEnded && idleSinceNanos != BUSY && wire.hasRequestWaiting() ? BUSY : dispensableSinceNanos;
     }
 
     @Override
@@ -68,6 +70,7 @@ final class HttpConnection implements Runnable {
         } catch (IOException | Problem e) {
             LOG.debug("dropped {}: {}", channel.remoteAddress(), e.toString());
         } finally {
+            hasEnded = true;
             permits.releaseAll();
             dispensableSinceNanos = Math.min(dispensableSinceNanos, System.nanoTime());
             hangUp();

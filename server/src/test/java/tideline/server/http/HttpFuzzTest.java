@@ -38,7 +38,7 @@ class HttpFuzzTest {
         channel.finishAndReleaseAll();
     }
 
-    private static final class Parsing implements Handler {
+    static final class Parsing implements Handler {
         @Override
         public Response handle(Request request) throws IOException {
             assertFalse(request.target().path().isEmpty());
