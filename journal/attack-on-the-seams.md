@@ -5,7 +5,7 @@ Attacked at 897b68f with real processes, where the day's mends meet. Six finding
 - **C27, a regression, mended.** After one failed compaction on a nearly full disk, a flush waited for ever for a round that RocksDB only retried, and digests hung behind it. `flush-waits-for-a-compaction-that-has-no-room` passed at 0b2edc2 and failed at 897b68f. With the mend it passed five times of five, of which four reached the case ("retries" above 0).
 - **S1 with neighbours, lost writes, mended.** A train with `--neighbour` still cut its log before it had copied an overtaken clock's writes, and 20 of 20 never reached the depot. `neighbourly-train-cuts-its-log-before-the-copies`.
 - **S1 with `wait_for=peer`, mended.** It answered 200 once the copies were logged, while no peer had the write. `wait-for-peer-passes-on-a-forged-tag`.
-- **L1 with W2, mended.** `--until-synced` passed on the strength of a depot that had said that its store was damaged, though nine records could be read only here. `synced-beside-a-damaged-store`.
+- **L1 with W2, mended.** `--until-synced` passed on the strength of a depot that had said that its store was damaged, though nine records could be read only here. `synced-beside-a-damaged-store`, and `HandoverTest.aFellowWhoseStoreIsDamaged…`, which failed with the guard taken out.
 
 These held, in one run each at 897b68f:
 

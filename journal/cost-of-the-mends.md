@@ -29,7 +29,8 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A stolen train can keep a peer `restoring` until it is revoked. | W8 |
 | Names that were retired at a depot which is later revoked must be retired again, unless its fellows list it as a peer. | S17 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
-| A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. | L12 |
+| A train that brings skipped writes across a partition of over 25 s, or can reach only a depot that is behind its log for that long, costs every replica on that side a snapshot. | L12 |
+| After a link that ended with writes unacknowledged, confirmations wait for one more round trip. | S1, L17 |
 | While some stamp is far ahead, a `latest` write to a damaged record gets 503. | W13 |
 | A heavy request has up to 32 MB of reading done twice. One that replaces over four million values holds up other writes for seconds, and its collections' indexes are built again. | C26, C28 |
 | A commit with an `Idempotency-Key` takes a second fsync. | W11 |
@@ -46,6 +47,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 |---|---|
 | Links have a version 4, which adds messages about backlogs, fellows and damaged stores. Versions 2 and 3 still link, but keep the bugs that those messages mend. | W2 to W10 |
 | `log/memo` has more fields at its end, which earlier releases ignore and drop. | W3 to W10, L13 |
+| Version 5 of the links has three messages that compare writes. `log/memo` has one more field, and each revocation adds a clock for each writer. | S1, L17 |
 | New files, which earlier releases ignore: `log/open-spans`, `log/place`, `store/lineage`, `replica.copy`, `own-puts`, and `printed` in a set-aside log. | L2, L4 to L6, W16, C2 |
 | `log/receipts` and `log/receipts-older` are new, and earlier releases ignore them. | W11 |
 | Version 5 of the links has `FleetClock`, sent only while wall clocks differ. | W13 |

@@ -17,7 +17,7 @@ Damage that turns its format into another number still does, since that is how a
 
 **`{"severity":{"toString":0}}` makes the crews' `severityOf` throw.** True, and mended with [L8](bugs/L8-crew-page-overwrites-a-logged-defect.md).
 
-**Forged deltas under an honest train's clock.** True. It is what is left of [S1](bugs/S1-forged-snapshot-erases-unsent-writes.md).
+**Forged deltas under an honest train's clock.** True, and mended with [S1](bugs/S1-forged-snapshot-erases-unsent-writes.md).
 
 **A stalled stream can decay `LinkMeter.capacity` until a quoted wait is malformed.** The wait is now clamped.
 
@@ -38,6 +38,11 @@ The audit's `indexed_answers_are_of_one_instant` holds each answer against one w
 **In one flood of 4,000 connections, an honest client's new connection was closed with no answer.** It did not happen again in two more. By reading, a connection counted as idle, and could be closed to make room, until its thread got a core,
 though its request had arrived. That is mended (`HttpConnectionTest`), and is the likely cause, but not a proved one.
 
+**Two random fleets said `current` without a depot's old writes, 2.5 s after it entered a tunnel.** True, and already mended by c48a958. Both seeds still fail on the branch that showed them, and both pass there with that one change.
+
+**A depot stayed `catching-up` for 110 s with nothing to fetch** (seed 304 of the history check). The simulator shows a way to that, in half of its seeds: a position is met by the stream or by a later map, and once writes stopped no later map came.
+A depot whose stream lags now sends one (`BacklogTest.aDepotThatHoldsAllOfAFellowsWrites…`). The storm itself was not run again.
+
 ## Not settled yet
 
 From 0b2edc2:
@@ -47,6 +52,5 @@ From 0b2edc2:
 
 Seen while the mends were being made. A seed replays only on the build that it ran on.
 
-- After the history check's storm with a narrow `--uplink` (seed 304, at 897b68f), one depot stayed `catching-up` for 110 s although the data had converged.
 - Twice, a request that was under way when a damaged store was replaced got no answer (seeds 307 and 409).
 - `twice_abandoned_between_partitioned_depots`, `prepared_snapshots` and `a_large_yard_with_tls` missed their limits on time or bytes at 897b68f, at a load of over 100, and passed at 123e01a. Load is the likely cause, and is not a proved one.

@@ -1,6 +1,6 @@
 # C36. A half-upgraded star of depots can stay `restoring`, though a train is sound
 
-Status: open
+Status: mended
 
 Scripts: `mixed-star-stays-restoring`
 
@@ -11,15 +11,17 @@ and waited for a sound replica. One train was not restoring. Their status named 
 
 ## Cause
 
-Not found yet. In both fleets the hub speaks protocol version 2, and the sound train's depot is of an earlier release too. It came with the mends of W5 and W6.
+A restoring depot takes a train's word only once every depot that the train knows of is in reach, and it learns that from the depots' reports. Version 2 passes on no reports, so a spoke could never count the other spokes.
+The simulator's hub is this release speaking version 2. One that really runs 0.1.0 would, by its source, found the fleet again by itself.
 
 ## Mend
 
-Not tried yet.
+Where a depot in reach is linked by version 2, a restoring depot no longer waits for depots that it knows of only from a train. It still waits for its own peers and fellows, and until every depot that can be reached is restoring.
+No message of version 2 could tell it more, and that release waits for less.
 
 ## Test
 
-Its script, which replays those seeds.
+`RestoringTest.spokesOnNewDisksTakeATrainsWordThoughTheirHubSpeaksTheOldestVersion` failed on all its seeds before the mend. The script's seeds replay only at 85565ec.
 
 ## Attack
 
@@ -27,4 +29,4 @@ None yet.
 
 ## Cost
 
-None yet.
+In a fleet with a depot of version 2, depots that have all lost their disks can end restoring on a train's word while a sound spoke is out of reach.

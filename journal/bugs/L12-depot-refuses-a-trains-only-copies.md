@@ -1,6 +1,6 @@
 # L12. A depot refuses a train's only copies for six hours
 
-Status: partly mended
+Status: mended
 
 Scripts: `only-copies-wait-behind-a-slow-fellow`
 
@@ -17,17 +17,18 @@ A depot waited a whole retention for an absent fellow, or for an address that ha
 
 It waits 25 s, counted over all that train's links. A depot with fellows offers a compacted transfer only of writes that another depot is known to hold, but for the last two or three seconds' while one is linked.
 
-**What is left.** A depot that is still taking a *linked* fellow's backlog takes no snapshot from a train until that is over, which on a thin link was 457 s. Nothing is lost unless that train is. Dropping the wait would make every depot that returns from an outage take a snapshot, and force one on the fleet.
-The depot must learn whether the fellow's map covers the train's *cutoff*, which no message says, and it may lack the lineage to compare their maps. A message for that has yet to be tried.
+The same 25 s hold while a *linked* fellow is sending a backlog, if the train has unsent writes, or any that no fellow has announced. Its snapshot then takes the catch-up permit, and the fellow's delta runs beside it.
+That would cost the fleet a round of snapshots after many an outage, so after 10 s the depot invites the train to look for another, which can take its writes as a delta.
 
 ## Test
 
 `AbsentFellowTest.aTrainsOnlyCopies…` and `evenIfNoLink…`, and `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…`, failed on the code before the mend. `depot-refuses-a-trains-only-copies` passes in its modes `lost`, `typo` and `compacted`.
+`evenWhileALinkedFellowSendsALongBacklog` and `aTrainThatIsAheadOfADepotWithALongBacklog…` failed on all their seeds before the second mend, and `only-copies-wait-behind-a-slow-fellow` passes.
 
 ## Attack
 
-Rule 7 does not hold at a depot that is taking a fellow's backlog over a thin link: it refuses a train's only copies, and its later writes, until that backlog is over. That took 457 s in the simulator, and real processes had taken nothing after 45 s. This is still open, and `slow-fellow-keeps-only-copies-out` shows it.
+Rule 7 does not hold at a depot that is taking a fellow's backlog over a thin link: it refuses a train's only copies, and its later writes, until that backlog is over. That took 457 s in the simulator, and real processes had taken nothing after 45 s. That has since been mended.
 
 ## Cost
 
-A train that brings skipped writes across a partition of over 25 s costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.
+A train that brings skipped writes across a partition of over 25 s, or that can reach only a depot which is behind its log for that long, costs every replica on that side a snapshot. Trains at a depot that is cut off with new writes catch up write by write.

@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `reverted-machine-with-its-old-time more`
+Scripts: `reverted-machine-with-its-old-time reclaimed`
 
 ## How it showed
 
@@ -19,12 +19,16 @@ As above, from reading the source at 0b2edc2.
 A replica leaves its clock when its wall clock has jumped by over two seconds against the steady one, which each commit checks first, and when a peer holds ticks that it has yet to use (`RunningClock`).
 The new id has both clocks' readings mixed into it, since a reverted machine draws the same random numbers again.
 
-**Still open.** A machine that is reverted, keeps its old wall time, and writes before it links, has no sign of it at all, and uses tags twice. If it has made fewer writes than it lost, they are written again as in [S1](S1-forged-snapshot-erases-unsent-writes.md), and otherwise as many are lost.
-Either way it never gets the lost writes that had those tags, and differs from its depot for good. Only a hash for each clock could find that.
+A machine that keeps its old wall time, and writes before it links, has no sign of the revert and does use tags twice. It finds that out at its next link, by [comparing the writes](../disputed-tags.md), and writes both sets again.
+If the earlier set has left the depot's log, it writes its own again and then replaces its store.
+
+**What is left** needs a depot that cannot compare: one of an older release, or one that has reclaimed beyond those ticks. A machine that made more writes before it linked than it lost then still loses that many.
+It hears just what a replica hears whose running disk was copied, and writing again there was tried, and failed the random fleets. A hub that dials nobody also does not replace its store, and differs until the scrub raises its alarm.
 
 ## Test
 
-`WrongWallClockTest.aReplicaWhoseWallClockJumpsUsesNoMoreTagsOfItsClock` and `ForgeryTest.aReplicaThatHearsOfTicksThatItHasYetToUseNeverUsesThem` fail at 0b2edc2. `reverted-machine-reuses-tags` passes in all three modes.
+`WrongWallClockTest.aReplicaWhoseWallClockJumpsUsesNoMoreTagsOfItsClock` and `ForgeryTest.aReplicaThatHearsOfTicksThatItHasYetToUseNeverUsesThem` fail at 0b2edc2. `DisputedTagsTest.bothSetsOfWritesEndUpEverywhere` and `evenIfTheOtherSetHasLeftTheDepotsLog` fail at 85565ec.
+`reverted-machine-reuses-tags` passes in all three modes, and `reverted-machine-with-its-old-time` in `more`, `fewer` and `unsent`. That last mode made its write again with another stamp, which no revert does, and now makes the same one.
 
 ## Attack
 
@@ -32,4 +36,4 @@ A revert was emulated in which the wall clock is not put right before the train 
 
 ## Cost
 
-One more clock in the lineage for each jump of a wall clock that is followed by a write.
+One more clock in the lineage for each jump of a wall clock that is followed by a write. The rest is as in [S1](S1-forged-snapshot-erases-unsent-writes.md). A machine that must replace its store is `restoring` meanwhile.

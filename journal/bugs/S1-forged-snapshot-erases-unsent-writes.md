@@ -2,7 +2,7 @@
 
 Status: partly mended
 
-Scripts: `forged-snapshot-erases-unsent-writes --restart`, `no-room-for-the-copies`
+Scripts: `forged-snapshot-erases-unsent-writes --early`
 
 ## How it showed
 
@@ -16,21 +16,22 @@ A map is believed, whoever sends it. Once a replica holds a tag it never takes a
 
 ## Mend
 
-Nothing is refused, since a reverted machine ([L17](L17-reverted-machine-reuses-tags.md)) and a restored disk hear the same claims from honest peers, and a thief can call itself a depot. The writer defends itself instead.
-When a map, a block or a staged snapshot has ticks of its running clock that it has yet to use, it leaves that clock at once, so what it saves from then on is under a clock that the thief never saw.
-It then writes the writes that no peer had confirmed again (`UnsentCopies`): once it has caught up with that peer, or after 30 s, and in any case before it installs a snapshot or stops cleanly. Until then it counts no confirmation, so they stay in the log and count as unsent, and `wait_for=peer` waits until a peer has the copies. Only scripts cover those two ends: `log-is-cut-before-the-copies-are-made`, `neighbourly-train-cuts-its-log-before-the-copies` and `wait-for-peer-passes-on-a-forged-tag`.
-In a fleet that has revoked somebody, ticks that it has used but never sent count the same. Elsewhere they may have come from a live copy of its disk.
-A copy has only what still stands of its original (`WriteRemains`), and does away with it, so the fleet converges. The first version copied everything at once, and brought a deleted record back on a reverted machine.
+Nothing is refused, since a reverted machine ([L17](L17-reverted-machine-reuses-tags.md)) and a restored disk hear the same claims from honest peers, and a thief can call itself a depot. The writer defends itself instead, as [the journal](../disputed-tags.md) tells.
+It compares the writes under any tags that a peer holds and has not acknowledged, and writes them again if they differ. That works alike after a restart, and for a claim that stops short.
+A forged snapshot has no writes to compare, so there the writer goes by what it had handed out when it was cut off, which it saves, and by whether anybody has been revoked since.
+It leaves its clock when it hears of a revocation, which also ends a forged tombstone that names ticks to come (`thiefs-delete-kills-later-writes`).
 
-**Still open.** The writes are lost if the writer restarts, or its wall clock jumps, between saving them and hearing the claim. That is exactly what a disk that was rolled back sees, and copying there would bring back replaced values in honest fleets.
-They are also lost to a claim that stops short of its last tick, if it hears that before anybody has been revoked.
-A train whose disk has no room for all the copies gets 507 for good, since no confirmation counts until all are made (`no-room-for-the-copies`). That came with this mend; counting the confirmations of what has been copied should end it.
-Opening a new clock in each tunnel would close the first, at many times the lineage. Also, forged deltas under tags that the writer has used itself never reach it, so it differs from the fleet in the records that those name.
-A forged snapshot can also still erase records that the fleet already had, as forged deletes can.
+Until the copies are made no confirmation counts, so the originals stay in the log, and `wait_for=peer` waits until a peer has the copies. On a full disk the confirmations of what has been copied do count, and the log makes room as it goes.
+
+**What is left** cannot be told from an honest fleet. A forged snapshot still erases the writes of a train that crashed within 2.5 s of last hearing its depot, or that had handed them to a neighbour or a dying link.
+So it does if the train links before anybody is revoked, and has crashed or made more writes than were claimed, which the script shows. Those writes were saved before the revocation.
+A thief can also erase records that the fleet already had, hide a tunnel's writes in the records that it names, as a wrong wall clock can, and give two depots different writes under one tag.
 
 ## Test
 
-`ForgeryTest.writesThatWereSavedInATunnelOutliveASnapshotThatClaimsTheirTags` fails at 0b2edc2, and `WriteRemainsTest` holds copies against the merge rules. `forged-snapshot-erases-unsent-writes` passes; its mode `--restart` shows what is left. `RunningClockTest` covers claims that stop short.
+`DisputedTagsTest` has forged deltas and snapshots, short and long, with and without a restart, and a disk that was rolled back. `ForgeryTest` has the first case, and `WriteRemainsTest` holds copies against the merge rules.
+`ForgedConfirmationTest` and two cases of `DisputedTagsTest` cover the cut of the log, a clean stop and `wait_for=peer`. The nine cases of forgery failed at 85565ec. Those four failed with their guards taken out.
+`forged-snapshot-erases-unsent-writes` passes, also with `--restart`. So do `no-room-for-the-copies`, also with no room at all, `claim-stops-short-of-the-last-tick` and `thiefs-delete-kills-later-writes`.
 
 ## Attack
 
@@ -38,4 +39,6 @@ A hand-made stolen train forged deltas under an honest train's clock. A claim th
 
 ## Cost
 
-Clients wait while the copies are written. A copy has a new tag, and appears in the change feed. On a reverted machine that sees no jump of its wall clock and needs a snapshot, a copy can bring back a value that was replaced in the time that it lost.
+After a link that ended with writes unacknowledged, confirmations wait for one more round trip, and the depot decodes a block of its log. Three messages in version 5, and more fields at the end of `memo`, which is saved once more when a replica is cut off, when it links, and at a clean stop.
+Each revocation adds a clock to the lineage for each writer. Clients wait while copies are written. A copy has a new tag, and appears in the change feed.
+An image that is rolled back across a revocation, and by more than `--reclaim-after`, can bring back values that were replaced meanwhile.

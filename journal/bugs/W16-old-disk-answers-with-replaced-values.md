@@ -18,6 +18,7 @@ Nothing in a folder said where it had been written.
 `log/place` holds its own inode and time of birth, and is made anew at each start, stop and minute. A folder in which it does not fit starts as `restoring`. Only file systems that are known to keep these stable are judged.
 
 **No fix is possible for an image that is rolled back.** Its every byte, inode and time is what a replica would find that had been switched off since the image was taken. That one must answer in a tunnel (promise 3), and so this one does.
+Only a counter outside the image, such as a TPM's, could tell the two apart, and trains are not known to have one.
 
 ## Test
 

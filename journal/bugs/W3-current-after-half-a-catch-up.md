@@ -15,17 +15,20 @@ What a peer had announced was kept in its session, and went with the link.
 
 ## Mend
 
-A depot's map at the handshake, and any later one that fell due while it was heard, is saved in [the account of gaps](../known-gaps.md). A late train is told what a position stood for. A depot goes on announcing such a backlog, and whoever shares that lag for 2 s saves it too. A new claim is on the commit lane before its backlog's first block.
+A depot's map at the handshake, and any later one that fell due while it was heard, is saved in [the account of gaps](../known-gaps.md). A late train is told what a position stood for. A depot goes on announcing such a backlog, and whoever shares that lag for 2 s saves it too. A claim at second hand outlasts its teller's next handshake, until a heartbeat says that the lag is over. A map goes ahead of each burst of writes, since those behind it may never arrive.
+A new claim is on the commit lane before its backlog's first block.
 What can still be forgotten is in [limits.md](../../docs/limits.md): about the last 2 s of what fell overdue on a train, all but one write of a backlog that a train heard of at second hand, and whatever a full disk could not save before a restart.
 
 ## Test
 
 Three cases of `BacklogTest` failed on the code before the mend. The four for relayed backlogs, a mesh and a power cut follow an attacker's cases, which failed on the first mend. `WaysOutTest` and `BacklogTest.aDepotThatDiesUnderLoad…` test the opposite fault. `StateAudit` holds every random run to it. The script passes in its modes `island` and `train`.
+`norWhenThatOneIsBackForAMoment` and `aBacklogOfOneLargeWriteOutlivesItsLinkToo` failed before the last two of those were added.
 
 ## Attack
 
 A backlog was forgotten one depot further on: once the depot in between was stopped, or its train failed over, real processes said `current` and 404 with 4,001 of 8,002 records. The simulator also showed a false `current` of 15 ms in a mesh of five, a claim that a power cut lost on a slow disk, and a train let off too early; all four were mended and rechecked. The first mend let two depots wait for each other after the holder was retired, which was mended and rechecked in the simulator too. Still open, and in the limits: a train that was cut short stays `catching-up` at a depot of version 3, even after the holder has come back empty.
+Later attacks showed that a link which came back for a second wiped out a relayed claim (`relayed-backlog-is-forgotten-at-a-relink`), and that nothing named a backlog behind one large block (`backlog-behind-one-large-block-is-forgotten`). Both were mended.
 
 ## Cost
 
-A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map every 2 s to a late train. Protocol version 4, and more fields at the end of `memo`.
+A depot that dies while it sends a backlog that nobody else has keeps its taker, and those behind that, `catching-up` until it is back or retired. Two small saves of `memo` for a link that brings a backlog, and up to two a second on a train whose depot is behind. A map every 2 s to a late train, and to any peer that is sent over 32 KB a second, and one before each message of over 256 KB. Protocol version 4, and more fields at the end of `memo`.

@@ -123,7 +123,8 @@ public final class Replica {
                 env,
                 saved == null ? ClockMap.EMPTY : saved.confirmed(),
                 saved == null ? "" : saved.confirmer(),
-                saved == null ? ClockMap.EMPTY : saved.doubted());
+                saved == null ? ClockMap.EMPTY : saved.doubted(),
+                saved == null ? null : saved.lastContact());
         applier = new Applier(env);
         committer = new GroupCommitter(env, applier, confirmations);
         visible = new VisibleMap(env, confirmations);
@@ -152,7 +153,7 @@ public final class Replica {
                 : new DepotTree(env, permit);
         links = new LinkManager(
                 env, new Answers(), fleet, depots, sessionFactory(methodPolicy), tree, stateTracker, scrubber);
-        handover = new Handover(env, links::heldElsewhere);
+        handover = new Handover(env, links::heldElsewhere, confirmations::areInDoubt);
         settledMillis = env.nowMillis();
     }
 
@@ -183,7 +184,7 @@ public final class Replica {
     }
 
     private void handOver(long sinceMillis, Consumer<Boolean> then) {
-        boolean owesCopies = env.runningClock().hurry();
+        boolean owesCopies = confirmations.disputes().hurry();
         long waitedMillis = env.nowMillis() - sinceMillis;
         boolean isDone = handover.handedOverAgoMillis() != null;
         if (isDone || waitedMillis >= HANDOVER_MILLIS || !(owesCopies || links.canHandOver())) {
@@ -193,12 +194,13 @@ public final class Replica {
         }
     }
 
-    /** Closes the links, and runs {@code then} once a depot has saved that fact. Commits that are under way still finish. */
+    /** Closes the links, and runs {@code then} once that fact is saved. Commits that are under way still finish. */
     public void stop(Runnable then) {
         env.loop().requireCurrent();
         running = false;
         links.closeAll();
-        links.fleetTracker().ifPresentOrElse(tracker -> tracker.stop(then), then);
+        confirmations.handedOut().noteStop();
+        metadataSaver.saveLast(() -> links.fleetTracker().ifPresentOrElse(tracker -> tracker.stop(then), then));
     }
 
     public Connection.Listener accept(Connection connection) {
@@ -248,6 +250,12 @@ public final class Replica {
     /** Whether a write that has found the disk full should wait for those, or for old segments of the log, to go. */
     public boolean canMakeRoom() {
         return holdsTransfers() || logMaintenance.canGiveWay();
+    }
+
+    /** A backup of these writes may bring them to peers by a way of its own. */
+    public void noteBackedUp(ClockMap writes) {
+        env.loop().requireCurrent();
+        confirmations.handedOut().add(confirmations.ownPartOf(writes));
     }
 
     /** For damage that a client's call has met. From any thread. */
@@ -389,7 +397,8 @@ public final class Replica {
                 depots.all(),
                 confirmations.doubted(),
                 confirmations.confirmer(),
-                gaps.saved());
+                gaps.saved(),
+                confirmations.handedOut().toSave());
     }
 
     private void tick() {
@@ -407,6 +416,9 @@ public final class Replica {
             salvager.tick(stateTracker.hasCaughtUp(), wantsRoom() ? links::heldByPeers : List::of);
             depots.takeRevoked().forEach(reclaimer::forgetDepot);
             reclaimer.tick(installation.hasNothingStaged() && !permit.isTaken(), snapshots.isInUse());
+            if (state() == ReplicaState.CURRENT && confirmations.unsentWrites() == 0) {
+                confirmations.disputes().reviewStore();
+            }
             scrubber.tick(state(), links);
             settle();
             metadataSaver.saveIfDue();
@@ -433,7 +445,9 @@ public final class Replica {
             broadcast.advance();
             links.pumpStreams();
             scrubber.advance(state(), links);
-            if (gaps.needsRestoring() != metadataSaver.stillSaysRestoring()
+            boolean isInContact = links.isInContact() && !confirmations.areInDoubt();
+            if (confirmations.handedOut().noteContact(isInContact)
+                    || gaps.needsRestoring() != metadataSaver.stillSaysRestoring()
                     || !metadataSaver.hasSaved(gaps.revision())) {
                 metadataSaver.saveIfDue();
             }

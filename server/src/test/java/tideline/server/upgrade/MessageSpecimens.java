@@ -97,7 +97,10 @@ final class MessageSpecimens {
             new Message.StoreUnsound(),
             new Message.HoldReclaiming(LATE, 2),
             new Message.ResumeHints(1, LATE, true),
-            new Message.FleetClock(1, true));
+            new Message.FleetClock(1, true),
+            new Message.CompareWrites(1, 2, List.of(3L)),
+            new Message.ProbeWrites(new byte[] {1}),
+            new Message.WritesCompared(1, 2, List.of(new byte[] {3})));
 
     private MessageSpecimens() {}
 

@@ -25,6 +25,9 @@ public final class CatchUpPermit {
 
         boolean isTakingDelta();
 
+        /** Whether it is a train's snapshot that must go ahead of any delta. */
+        boolean isUrgent();
+
         /** Whether it brings writes faster than this replica can log them, so that no other source could do better. */
         boolean isBusy();
 
@@ -86,9 +89,11 @@ public final class CatchUpPermit {
         return stream.equals(holder);
     }
 
-    /** A depot may take it from a train, whose link is slower and less certain. */
+    /** A depot may take it from a train, whose link is slower and less certain, unless that has only copies to give. */
     boolean isOpenTo(Holder stream) {
-        return holder == null || (stream.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN);
+        return holder == null
+                || (stream.isUrgent() && holder.isTakingDelta())
+                || (stream.peerRole() == Role.DEPOT && holder.peerRole() == Role.TRAIN && !holder.isUrgent());
     }
 
     boolean take(Holder stream, long askedInRound) {

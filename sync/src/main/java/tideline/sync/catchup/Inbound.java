@@ -67,6 +67,9 @@ public final class Inbound implements CatchUpPermit.Holder {
 
         /** False while there is hope of a delta from another peer. This one has offered none since that time. */
         boolean settlesForSnapshot(long offeredMillis);
+
+        /** Whether the peer's snapshot may have only copies, which can wait no longer for a depot's delta to end. */
+        boolean isSnapshotOverdue();
     }
 
     private sealed interface Phase {}
@@ -103,6 +106,7 @@ public final class Inbound implements CatchUpPermit.Holder {
     private @Nullable CatchUpMethod method;
     private @Nullable Queued queued;
     private long belowCutoffSinceMillis;
+    private boolean isUrgent;
 
     public Inbound(
             Environment env,
@@ -207,6 +211,11 @@ public final class Inbound implements CatchUpPermit.Holder {
 
     public StagedTransfer staged() {
         return staged;
+    }
+
+    @Override
+    public boolean isUrgent() {
+        return isUrgent;
     }
 
     public boolean holdsPermit() {
@@ -397,6 +406,7 @@ public final class Inbound implements CatchUpPermit.Holder {
         boolean stages = plan != TransferPlan.DELTA;
         long obtainableElsewhere = peer.role() == Role.DEPOT ? given.verdict().missingWrites() : given.relayedWrites();
         boolean needsPermit = stages || obtainableElsewhere > 0;
+        isUrgent = belowCutoff && link.isSnapshotOverdue();
         if (!needsPermit) {
             claim.settle();
         }

@@ -93,6 +93,9 @@ public final class Outbound {
     private @Nullable EstimateWanted estimateWanted;
     private boolean suspended;
 
+    /** See {@link #holdBack}. */
+    private boolean isHeldBack;
+
     public Outbound(
             Environment env,
             Peer peer,
@@ -206,8 +209,13 @@ public final class Outbound {
         }
     }
 
+    /** Verdicts wait while it is not known whether the peer holds what its map says. */
+    public void holdBack(boolean isInDoubt) {
+        isHeldBack = isInDoubt;
+    }
+
     public void pump() {
-        if (phase instanceof Judging judging && !suspended && judging.inquiry() != Inquiry.WAITING) {
+        if (phase instanceof Judging judging && !suspended && !isHeldBack && judging.inquiry() != Inquiry.WAITING) {
             judge(judging);
         }
         if (phase instanceof Sending(var sender)) {

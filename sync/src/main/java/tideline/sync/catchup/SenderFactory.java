@@ -51,7 +51,9 @@ public final class SenderFactory {
         return switch (need.plan()) {
             case DELTA, TAIL -> new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, logMaintenance);
             case SNAPSHOT ->
-                peer.canSwapSnapshots() ? new SnapshotSender(env, outlet, need, request, hints, snapshots) : null;
+                peer.canSwapSnapshots()
+                        ? new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations)
+                        : null;
             case DIVERGED -> null;
         };
     }

@@ -10,6 +10,8 @@ import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.block.Block;
 import tideline.sync.host.Environment;
+import tideline.sync.metadata.LastContact;
+import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Peer;
 
 /**
@@ -27,10 +29,16 @@ public final class Confirmations {
     /** On a depot, the parts of that: what each peer is known to have confirmed, and the rest, which may be anybody's. */
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
 
-    /** Counting these would let the log drop writes that peers only seem to hold. See {@link RunningClock}. */
+    private final HandedOutWrites handedOut;
+    private final TagDisputes disputes;
+
+    /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
+    private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
+
+    /** From those peers, and from all during a dispute. Counting these would let the log drop what peers only seem to hold. */
     private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
 
-    /** Of an overtaken clock's writes. Until a peer has this, it may hold only the tags of the originals. */
+    /** Of disputed writes. Until a peer has this, it may hold only the tags of the originals. */
     private @Nullable Tag lastCopy;
 
     private ClockMap unattributed;
@@ -39,13 +47,29 @@ public final class Confirmations {
     private ClockMap onNeighbours = ClockMap.EMPTY;
     private ClockMap heldByDepots = ClockMap.EMPTY;
 
-    public Confirmations(Environment env, ClockMap confirmed, String confirmer, ClockMap doubted) {
+    public Confirmations(
+            Environment env,
+            ClockMap confirmed,
+            String confirmer,
+            ClockMap doubted,
+            @Nullable LastContact lastContact) {
         this.env = env;
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
         this.unattributed = ClockMap.EMPTY;
         this.doubted = doubted.meet(env.causalContext(written));
         attribute(confirmer, this.confirmed);
+        handedOut = new HandedOutWrites(env, written, lastContact);
+        handedOut.add(this.confirmed);
+        disputes = new TagDisputes(env, handedOut);
+    }
+
+    public HandedOutWrites handedOut() {
+        return handedOut;
+    }
+
+    public TagDisputes disputes() {
+        return disputes;
     }
 
     /** This replica's own writes, apart from any that peers have given back to it and are still taken to hold. */
@@ -89,34 +113,101 @@ public final class Confirmations {
         if (own.isEmpty()) {
             return;
         }
-        if (env.runningClock().doubtsConfirmations()) {
-            withheld.merge(peer, own, (before, more) -> before.join(more, env.lineage()));
-            return;
-        }
-        if (peer.isNeighbour()) {
-            onNeighbours = onNeighbours.join(own, env.lineage());
+        if (unchecked.containsKey(peer) || !disputes.isEmpty()) {
+            withheld.merge(peer, own, this::join);
         } else {
-            confirmed = confirmed.join(own, env.lineage());
-            attribute(peer.name(), own);
+            count(peer, own);
         }
+    }
+
+    /** The peer's map has all this. */
+    public void confirm(Peer peer, CausalContext held) {
+        env.runningClock().notePeerHolds(held);
+        ClockMap own = written.meet(held);
+        if (!handedOut.covers(own)) {
+            unchecked.merge(peer, own, this::join);
+        }
+        confirm(peer, own);
+    }
+
+    /** For a new link. What was handed out on the last may never have arrived, and other writes may have its tags. */
+    public void checkFirst(Peer peer, CausalContext held) {
+        ClockMap own = written.meet(held);
+        if (peer.canTake(CompareWrites.class) && !env.causalContext(confirmed).covers(own)) {
+            unchecked.put(peer, own);
+        }
+    }
+
+    /** The writes that the peer seems to hold, and must be asked about. Nearly always none. */
+    public ClockMap unchecked(Peer peer) {
+        return unchecked.getOrDefault(peer, ClockMap.EMPTY);
+    }
+
+    /** Those that have left the log are past helping. */
+    public List<TickSpan> unconfirmedAmong(ClockMap own) {
+        return TickSpan.between(settled(), own, env);
+    }
+
+    /** The peer has shown that it holds the very same writes up to this one. The next link need not ask again. */
+    public void noteSame(Peer peer, Tag last) {
+        if (disputes.isEmpty()) {
+            count(peer, ClockMap.of(List.of(last)));
+        }
+    }
+
+    /** They are the same at the peer, or are taken to be, or else are disputed by now. */
+    public void noteChecked(Peer peer, ClockMap own) {
+        unchecked.remove(peer, own);
+        handedOut.add(own);
+        reviewWithheld();
         env.changed();
+    }
+
+    /** Its link has ended, and its word with it. */
+    public void forgetUnchecked(Peer peer) {
+        if (unchecked.remove(peer) != null) {
+            withheld.remove(peer);
+        }
+    }
+
+    /** Whether a peer may say that it holds this replica's writes, and hold only their tags. */
+    public boolean areInDoubt() {
+        return !unchecked.isEmpty() || !disputes.isEmpty();
+    }
+
+    /** A snapshot may erase writes whose tags it claims, so any copying must come first. */
+    public boolean allowInstalling(ClockMap map) {
+        CausalContext held = env.causalContext(map);
+        env.runningClock().notePeerHolds(held);
+        List<TickSpan> claimed = unconfirmedAmong(written.meet(held));
+        if (!claimed.isEmpty() && !unchecked.isEmpty()) {
+            return false;
+        }
+        claimed.forEach(span -> disputes.onUnseen(span, map, held));
+        return !disputes.hurry();
     }
 
     void copied(Tag last) {
         lastCopy = last;
     }
 
-    /** Counts what was withheld, once the writes whose tags may be forged have been copied. */
-    void reviewWithheld() {
-        if (!withheld.isEmpty() && !env.runningClock().doubtsConfirmations()) {
-            withheld.forEach(this::confirm);
-            withheld.clear();
-        }
+    /** For a disk that has no room for more copies. The originals up to this one have theirs, further on in the log. */
+    void countThrough(Tag original) {
+        CausalContext copied = env.causalContext(confirmed);
+        copied.add(original);
+        withheld.forEach((peer, own) -> count(peer, own.meet(copied)));
     }
 
-    /** The peer holds all this. */
-    public void confirm(Peer peer, CausalContext held) {
-        confirm(peer, written.meet(held));
+    /** Counts what was withheld, and need no longer be. */
+    void reviewWithheld() {
+        if (disputes.isEmpty()) {
+            withheld.forEach((peer, own) -> {
+                if (!unchecked.containsKey(peer)) {
+                    count(peer, own);
+                }
+            });
+            withheld.keySet().retainAll(unchecked.keySet());
+        }
     }
 
     /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
@@ -160,7 +251,7 @@ public final class Confirmations {
      */
     public boolean isSafe(ClockMap writes) {
         return env.settings().hasNeighbours()
-                ? !env.runningClock().doubtsConfirmations()
+                ? (areInDoubt() ? hasNoUnsent(writes) : handedOut.covers(ownPartOf(writes)))
                         && env.causalContext(heldByDepots).covers(writes)
                 : hasNoUnsent(writes);
     }
@@ -172,9 +263,13 @@ public final class Confirmations {
 
     /** Those that have left the log already do not count, since keeping the rest does nothing for them. */
     private boolean hasNoUnsent(ClockMap writes) {
+        return settled().covers(ownPartOf(writes));
+    }
+
+    private CausalContext settled() {
         CausalContext settled = env.causalContext(confirmed);
         settled.add(ownPartOf(env.log().extent().oldest()));
-        return settled.covers(ownPartOf(writes));
+        return settled;
     }
 
     /** This replica's own writes among blocks whose clocks the lineage knows. From any thread. */
@@ -198,6 +293,7 @@ public final class Confirmations {
     public void tookBack(ClockMap own) {
         if (!own.isEmpty()) {
             written = written.join(own, env.lineage());
+            handedOut.add(own);
             reopenings++;
             env.changed();
         }
@@ -207,6 +303,23 @@ public final class Confirmations {
         ClockMap latest = ClockMap.of(List.of(last));
         boolean isOnlyHead = written.size() == 1 && written.clock(0) == last.clock();
         written = isOnlyHead ? latest : written.join(latest, env.lineage());
+        // A map that came during this commit may have claimed its tags.
+        reopenings += env.runningClock().isSpent() ? 1 : 0;
+    }
+
+    private void count(Peer peer, ClockMap own) {
+        handedOut.add(own);
+        if (peer.isNeighbour()) {
+            onNeighbours = join(onNeighbours, own);
+        } else {
+            confirmed = join(confirmed, own);
+            attribute(peer.name(), own);
+        }
+        env.changed();
+    }
+
+    private ClockMap join(ClockMap one, ClockMap other) {
+        return one.join(other, env.lineage());
     }
 
     private void attribute(String peer, ClockMap own) {
@@ -214,7 +327,7 @@ public final class Confirmations {
             return;
         }
         if (!peer.isEmpty() && (byPeer.size() < MOST_CONFIRMERS || byPeer.containsKey(peer))) {
-            byPeer.merge(peer, own, (before, more) -> before.join(more, env.lineage()));
+            byPeer.merge(peer, own, this::join);
         } else {
             unattributed = unattributed.join(own, env.lineage());
         }

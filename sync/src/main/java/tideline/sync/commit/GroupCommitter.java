@@ -3,7 +3,10 @@ package tideline.sync.commit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +37,6 @@ public final class GroupCommitter {
     /** A depot's trains send hundreds of tiny blocks a second. One stream alone sends less often, and never waits. */
     private static final long GATHER_MILLIS = 25;
 
-    /** Until an overtaken clock's unsent writes are copied, a crash would lose them. */
-    private static final long COPY_WITHIN_MILLIS = 30_000;
-
     private sealed interface Attempt {}
 
     private record Committed(LogWriter.Commit commit) implements Attempt {}
@@ -49,6 +49,8 @@ public final class GroupCommitter {
     /** Its writes are logged, and the store had no room to show them. */
     private record UnshownDraft(LogWriter.Commit commit, long roomBytes) implements Attempt {}
 
+    private record AllCopied() implements Attempt {}
+
     private record Faulted(RuntimeException cause) implements Attempt {}
 
     private final Environment env;
@@ -58,6 +60,7 @@ public final class GroupCommitter {
     private final HeavyRequests heavy;
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
+    private final Map<TagDisputes.Dispute, DisputedWrites> disputed = new HashMap<>();
     private List<RemoteBatch> logging = List.of();
 
     /** How many of the first requests were in a group that failed, and are now tried one at a time. */
@@ -70,7 +73,6 @@ public final class GroupCommitter {
     private boolean measuringRoom;
     private boolean wakeIsScheduled;
     private long gatherUntilMillis;
-    private long copyByMillis;
     private long roomWhenFullBytes;
     private long retryDeliveriesMillis;
 
@@ -140,12 +142,7 @@ public final class GroupCommitter {
     }
 
     public void commitNext() {
-        confirmations.reviewWithheld();
-        if (committing) {
-            return;
-        }
-        if (env.runningClock().isOvertaken() || areCopiesDue()) {
-            leaveClock();
+        if (committing || (!confirmations.disputes().isEmpty() && attendToDisputes())) {
             return;
         }
         if (heavy.takeResult() instanceof HeavyRequests.Result result) {
@@ -176,6 +173,7 @@ public final class GroupCommitter {
                 case Faulted(TooHeavyException found) -> putBack(heavy.takeHeaviest(group, found), slice);
                 case Faulted(var cause) -> isolate(group, slice, cause);
                 case StaleDraft _, UnshownDraft _ -> throw new IllegalStateException("there was no draft");
+                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
             }
             env.changed();
             commitNext();
@@ -202,6 +200,7 @@ public final class GroupCommitter {
                 case Faulted(var cause) when group.size() == 1 -> isolate(group, List.of(), cause);
                 case Faulted _ -> group.reversed().forEach(request -> heavy.retry(List.of(request)));
                 case StaleDraft _, UnshownDraft _ -> heavy.retry(group);
+                case AllCopied _ -> throw new IllegalStateException("nothing was being copied");
             }
             env.changed();
             commitNext();
@@ -253,45 +252,61 @@ public final class GroupCommitter {
         }
     }
 
-    private boolean areCopiesDue() {
-        return env.runningClock().awaitedBeforeCopying() instanceof ClockMap awaited
-                && (env.nowMillis() >= copyByMillis
-                        || env.causalContext(env.store().applied()).covers(awaited));
+    /** Returns whether that has taken the lane. */
+    private boolean attendToDisputes() {
+        for (TagDisputes.Dispute dispute : confirmations.disputes().all()) {
+            if (!disputed.containsKey(dispute)) {
+                committing = true;
+                LogWriter.Moment now = now();
+                env.loop().offload(Lane.COMMIT, () -> logWriter.leave(dispute, now), writes -> {
+                    committing = false;
+                    disputed.put(dispute, writes);
+                    commitNext();
+                });
+                return true;
+            }
+        }
+        if (confirmations.disputes().due() instanceof TagDisputes.Dispute dispute) {
+            copy(dispute, Objects.requireNonNull(disputed.get(dispute)));
+        }
+        return committing;
     }
 
-    /** Nothing else is committed meanwhile, so that a copy is of what stands at that moment. */
-    private void leaveClock() {
-        if (env.runningClock().isOvertaken()) {
-            env.report(new ReplicaEvent.ClockOvertaken());
-            copyByMillis = env.nowMillis() + COPY_WITHIN_MILLIS;
-        }
+    /** Nothing else is committed until all are copied, so that a copy is of what stands at that moment. */
+    private void copy(TagDisputes.Dispute dispute, DisputedWrites writes) {
         committing = true;
         LogWriter.Moment now = now();
-        env.loop().offload(Lane.COMMIT, () -> tryToCopy(now), attempt -> {
+        env.loop().offload(Lane.COMMIT, () -> tryToCopy(writes, now), attempt -> {
+            if (attempt instanceof NoRoom(long roomBytes)) {
+                suspects = 0;
+                refuse(takeRequests(), List.of(), roomBytes);
+                confirmations.countThrough(writes.lastCopied());
+                env.loop().schedule(RETRY_MILLIS, () -> copy(dispute, writes));
+                return;
+            }
+            committing = false;
             if (attempt instanceof Committed(var commit)) {
-                committing = false;
-
                 if (!commit.writes().isEmpty()) {
                     confirmations.copied(commit.writes().getLast().tag());
                 }
                 announce(List.of(), List.of(), commit);
-                env.changed();
-            } else if (attempt instanceof NoRoom(long roomBytes)) {
-                suspects = 0;
-                refuse(takeRequests(), List.of(), roomBytes);
-                env.loop().schedule(RETRY_MILLIS, this::leaveClock);
+            } else {
+                disputed.remove(dispute);
+                confirmations.disputes().close(dispute);
+                confirmations.reviewWithheld();
             }
+            env.changed();
         });
     }
 
-    private Attempt tryToCopy(LogWriter.Moment now) {
+    private Attempt tryToCopy(DisputedWrites writes, LogWriter.Moment now) {
         LogWriter.Commit commit;
         try {
-            commit = logWriter.leaveOrCopy(now);
+            commit = logWriter.copy(writes, now);
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
         }
-        return show(commit);
+        return commit == null ? new AllCopied() : show(commit);
     }
 
     /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */

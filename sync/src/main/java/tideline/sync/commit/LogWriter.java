@@ -1,9 +1,7 @@
 package tideline.sync.commit;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,19 +64,12 @@ final class LogWriter {
         }
     }
 
-    /** The two clocks are read a moment apart, and time daemons step the wall clock by fractions of a second. */
-    private static final long JUMP_MILLIS = 2_000;
-
     private final Environment env;
 
     /** Opened by its first write, so that a restart without writes leaves no trace in the fleet's lineage. */
     private final RunningClock running;
 
-    /** How far the wall clock was ahead of the steady one, at the last look. */
-    private long wallOffsetMillis;
-
     private final ReceiptFile receipts;
-    private final Queue<UnsentCopies> copying = new ArrayDeque<>();
 
     private long lastStampMillis;
     private long lastTick;
@@ -88,7 +79,6 @@ final class LogWriter {
         this.env = env;
         this.running = env.runningClock();
         this.receipts = new ReceiptFile(env.storage().disk());
-        this.wallOffsetMillis = env.loop().wallMillis() - env.nowMillis();
         this.logged = env.causalContext(env.newest());
     }
 
@@ -139,6 +129,13 @@ final class LogWriter {
         return new Commit(writes, spans, answers, outcomes);
     }
 
+    /** Writes no more under the disputed clock, and so knows which writes there are to copy. */
+    DisputedWrites leave(TagDisputes.Dispute dispute, Moment now) {
+        leaveClock(now);
+        var own = new TickSpan(dispute.clock(), dispute.agreedTick(), logged.tickOf(dispute.clock()));
+        return new DisputedWrites(env, own, dispute.theirs(), ~now.newClock());
+    }
+
     /**
      * Logs a draft's writes, which the draft must then show. Null if it has to be made again, for another clock or other conditions.
      *
@@ -173,23 +170,27 @@ final class LogWriter {
     }
 
     /**
-     * Leaves a clock that has been overtaken, or else copies some of the unsent writes of one.
+     * Logs the next few copies. Null if there are no more.
      *
      * @throws DiskFullException if nothing was logged
      */
-    Commit leaveOrCopy(Moment now) {
-        leaveClockIfTimeJumped(now);
-        if (running.isOvertaken()) {
-            copying.add(new UnsentCopies(env, running.id(), running.sentTick(), lastTick, ~now.newClock()));
+    @Nullable
+    Commit copy(DisputedWrites disputed, Moment now) {
+        if (!(disputed.next() instanceof DisputedWrites.Batch batch)) {
+            // The next clock follows those of the copies, so that the writer's line does not fork.
             leaveClock(now);
-        } else if (!(copying.peek() instanceof UnsentCopies copies)) {
-            running.noteCopied();
-        } else if (copies.next() instanceof UnsentCopies.Batch batch) {
-            return log(copies, batch, now);
-        } else {
-            copying.remove();
+            return null;
         }
-        return new Commit(List.of(), List.of(), List.of(), List.of());
+        if (!batch.writes().isEmpty()) {
+            open(batch.clock());
+        }
+        // The store makes room for local writes as it prepares them.
+        env.store().prepare(List.of(), env.name(), new Tag(running.id(), 0), now.wallMillis());
+        List<Block> blocks = Blocks.encode(batch.writes(), env.lineage());
+        env.log().append(blocks, env.steadyWallMillis());
+        disputed.noteLogged(batch);
+        forgetAllBut(List.of());
+        return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
     }
 
     void raise(ClockMap installed) {
@@ -197,20 +198,11 @@ final class LogWriter {
         forgetAllBut(List.of());
     }
 
-    /**
-     * A machine that was reverted with its memory has no other sign of it while it is cut off, and would use its tags
-     * again. Its unsent writes are not copied, since they may well have been sent, and replaced, in the time that it lost.
-     */
-    private void leaveClockIfTimeJumped(Moment now) {
-        long offsetMillis = now.wallMillis() - now.steadyMillis();
-        if (Math.abs(offsetMillis - wallOffsetMillis) > JUMP_MILLIS) {
+    private void reviewClock(Moment now) {
+        env.reviewRunningClock();
+        if (running.isSpent()) {
             leaveClock(now);
         }
-        wallOffsetMillis = offsetMillis;
-    }
-
-    private void reviewClock(Moment now) {
-        leaveClockIfTimeJumped(now);
         leaveClockIfStampsMustFall(now);
     }
 
@@ -246,19 +238,6 @@ final class LogWriter {
             }
         }
         return made;
-    }
-
-    private Commit log(UnsentCopies copies, UnsentCopies.Batch batch, Moment now) {
-        if (!batch.writes().isEmpty()) {
-            open(copies.clock());
-        }
-        // The store makes room for local writes as it prepares them.
-        env.store().prepare(List.of(), env.name(), new Tag(running.id(), 0), now.wallMillis());
-        List<Block> blocks = Blocks.encode(batch.writes(), env.lineage());
-        env.log().append(blocks, env.steadyWallMillis());
-        copies.noteLogged(batch);
-        forgetAllBut(List.of());
-        return new Commit(batch.writes(), blocks.stream().map(Block::ranges).toList(), List.of(), List.of());
     }
 
     private void leaveClock(Moment now) {
@@ -299,7 +278,7 @@ final class LogWriter {
             MalformedException.unless(logged.admits(ranges), "it would leave a hole");
             int own = ranges.indexOf(running.id());
             if (own >= 0 && ranges.lastTick(own) > lastTick) {
-                running.notePeerHolds(ClockMap.of(ranges.lastTags()), true);
+                running.notePeerHolds(env.causalContext(ClockMap.of(ranges.lastTags())));
                 throw new MalformedException("it has writes of this replica's running clock that were not made here");
             }
             long held = logged.overlap(ranges);

@@ -194,9 +194,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         window.confirm(messages, env.nowMillis(), sent -> {
             confirmedThrough = sent.through();
             unconfirmedBacklog -= sent.writes();
-            ClockMap own = isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY;
-            env.runningClock().notePeerHolds(own, peer.isNeighbour());
-            confirmations.confirm(peer, own);
+            confirmations.confirm(peer, isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY);
         });
         // Only a confirmation shows a live stream to be slow rather than cut, and a cut one must pin nothing.
         lagging = env.log().extent().end() - confirmedThrough > env.tuning().liveWrites();
@@ -366,7 +364,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                 env.nowMillis(),
                 new Sent(position, writes, ownWrites));
         reportedThrough = position;
-        env.runningClock().noteHandedOut(ownWrites);
+        confirmations.handedOut().add(ownWrites);
         env.counters().writesSent += writes;
         peer.send(new Writes(stream(), position, backlog, bytes));
     }

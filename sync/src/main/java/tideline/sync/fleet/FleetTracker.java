@@ -121,6 +121,16 @@ public final class FleetTracker {
                 .toList();
     }
 
+    /** Whether any of those is linked to a depot by a version that has no reports. */
+    public boolean reachesUnreportingDepot() {
+        return table.all().stream()
+                .filter(table::isLive)
+                .flatMap(DepotReport::sightings)
+                .anyMatch(peer -> peer.isLinked()
+                        && peer.build().role() == Role.DEPOT
+                        && peer.build().linkVersion() == ProtocolVersions.OLDEST);
+    }
+
     /** Whether a depot of this name is in reach, and is not this run of it. */
     public boolean isReplaced(String name, long instance) {
         List<DepotReport> runs = table.all().stream()

@@ -43,7 +43,10 @@ public record Environment(
                 host,
                 storage,
                 new LinkCounters(),
-                new RunningClock(host.random().nextLong()),
+                new RunningClock(
+                        host.random().nextLong(),
+                        wallLeadMillis(host),
+                        host.revocations().digest()),
                 new MapGrowth(host, storage.log().extent().newest()),
                 new FleetTime(host.loop()),
                 new LastContext(),
@@ -76,6 +79,11 @@ public record Environment(
     /** The time by which the log ages. It runs only while the replica does, so that no wall clock can empty the log. */
     public long steadyWallMillis() {
         return logOffsetMillis + nowMillis();
+    }
+
+    /** From any thread. */
+    public void reviewRunningClock() {
+        runningClock.review(wallLeadMillis(host), host.revocations().digest());
     }
 
     public Lineage lineage() {
@@ -173,6 +181,10 @@ public record Environment(
             }
         };
         loop().offload(lane, attempt, Runnable::run);
+    }
+
+    private static long wallLeadMillis(Host host) {
+        return host.loop().wallMillis() - host.loop().nowMillis();
     }
 
     private static boolean isDisksFault(RuntimeException failure) {

@@ -76,6 +76,9 @@ public final class Link implements Connection.Listener, Peer {
 
         void onWritable();
 
+        /** Whatever it sends now goes ahead of so many bytes of writes. */
+        void beforeWrites(long sizeBytes);
+
         /** Whether the peer is sending a backlog, and so wants to know how fast its bytes arrive. */
         boolean isTakingBacklog();
 
@@ -265,6 +268,10 @@ public final class Link implements Connection.Listener, Peer {
     @Override
     public void send(Message message) {
         env.loop().requireCurrent();
+        if (handler != null && message instanceof Message.Writes writes) {
+            handler.beforeWrites(
+                    writes.blocks().stream().mapToLong(block -> block.length).sum());
+        }
         if (!closed) {
             byte[][] frame = resumption.encode(message);
             for (byte[] part : frame) {

@@ -20,6 +20,12 @@ public final class OwnAnnouncements {
     /** A map costs a byte or two for each writer, so a train that is late is not sent one with every heartbeat. */
     private static final long LATE_MAP_INTERVAL_MILLIS = 2_000;
 
+    /** So many bytes of writes can hold up the next heartbeat for seconds, on a thin link. */
+    private static final long QUEUE_BYTES = 32 << 10;
+
+    /** A map is nothing beside a message of this size. */
+    private static final long LARGE_BYTES = 256 << 10;
+
     private final Environment env;
     private final Peer peer;
     private final PeerAnnouncements heard;
@@ -39,6 +45,12 @@ public final class OwnAnnouncements {
     private @Nullable ClockMap mapAtHeartbeat;
 
     private long nextLateMapMillis = Long.MIN_VALUE;
+
+    /** The last map that went ahead of writes, and the bytes of writes since that or the last heartbeat. */
+    private ClockMap mapAhead = ClockMap.EMPTY;
+
+    private long queuedBytes;
+    private long nextMapAheadMillis = Long.MIN_VALUE;
 
     /** Whether this is a depot that is offline, or behind a linked depot other than the peer. */
     private boolean isUnsound;
@@ -111,6 +123,22 @@ public final class OwnAnnouncements {
         }
     }
 
+    /** A map that is sent behind a burst of writes is lost with them if the link breaks, so one goes first. */
+    void nameWritesAhead(long sizeBytes) {
+        queuedBytes += sizeBytes;
+        if (queuedBytes >= QUEUE_BYTES
+                && (sizeBytes >= LARGE_BYTES || env.nowMillis() >= nextMapAheadMillis)
+                && status != null
+                && peer.canTake(MapAtHeartbeat.class)
+                && !env.newest().equals(mapAhead)
+                && !env.newest().equals(map.newest())) {
+            mapAhead = env.newest();
+            queuedBytes = 0;
+            nextMapAheadMillis = env.nowMillis() + LATE_MAP_INTERVAL_MILLIS;
+            peer.send(new MapAtHeartbeat(mapAhead));
+        }
+    }
+
     MapAnnouncement map() {
         return map;
     }
@@ -122,6 +150,15 @@ public final class OwnAnnouncements {
         }
     }
 
+    /** A stream may be slow to pass writes that a depot has had from others. Once they stop, no new map would say so. */
+    void sendMapIfStreamLags() {
+        if (env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS
+                && env.log().extent().end() == position
+                && !outbound.isConfirmedThrough(position)) {
+            sendMapIfPositionMoved();
+        }
+    }
+
     /** Whether the time has come for a heartbeat, or this status is news that cannot wait for that. */
     boolean isHeartbeatDue(PeerStatus now) {
         return status == null || isNews(status, now) || env.nowMillis() - heartbeatMillis >= Heartbeat.INTERVAL_MILLIS;
@@ -129,6 +166,7 @@ public final class OwnAnnouncements {
 
     void sendHeartbeat(PeerStatus now, long unsentWrites) {
         status = now;
+        queuedBytes = 0;
         heartbeatMillis = env.nowMillis();
         long logEnd = env.log().extent().end();
         peer.send(

@@ -27,6 +27,7 @@ final class RevocationExchange {
     private List<byte[]> unmerged = List.of();
 
     private boolean merging;
+    private boolean hasHeard;
 
     RevocationExchange(Environment env, Peer peer) {
         this.env = env;
@@ -45,6 +46,7 @@ final class RevocationExchange {
     }
 
     void on(Revoked revoked) {
+        hasHeard = true;
         peerDigest = revoked.digest();
         long digest = revocations.digest();
         if (digest != peerDigest && !revoked.lists().isEmpty()) {
@@ -53,6 +55,11 @@ final class RevocationExchange {
         } else if (digest != peerDigest && digest != 0) {
             announce(digest, revocations.lists());
         }
+    }
+
+    /** Whether this replica knows of all the revocations that the peer can tell it of. */
+    boolean isSettled() {
+        return !peer.canTake(Revoked.class) || (hasHeard && (peerDigest == 0 || peerDigest == revocations.digest()));
     }
 
     private void announce(long digest, List<byte[]> lists) {

@@ -24,6 +24,7 @@ import tideline.sync.wire.Message.AbsentDepots;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Awaiting;
 import tideline.sync.wire.Message.CommonHeads;
+import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.Fellows;
@@ -41,6 +42,7 @@ import tideline.sync.wire.Message.MembershipUpdate;
 import tideline.sync.wire.Message.Overdue;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.ProbeWrites;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
@@ -52,6 +54,7 @@ import tideline.sync.wire.Message.TreePlace;
 import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
+import tideline.sync.wire.Message.WritesCompared;
 import tideline.sync.wire.Peer;
 import tideline.sync.wire.UpstreamLag;
 
@@ -76,6 +79,9 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
 
         /** See {@link Inbound.Listener#settlesForSnapshot}. */
         boolean settlesForSnapshotFrom(Session offering, long offeredMillis);
+
+        /** See {@link Inbound.Listener#isSnapshotOverdue}. */
+        boolean isSnapshotOverdueFrom(Session offering);
     }
 
     /**
@@ -102,10 +108,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     private final NeighbourExchange neighbouring;
     private final GapExchange gaps;
     private final TimeExchange time;
+    private final TagCheck tagCheck;
+    private final TagWitness witness;
     private final WriteTally tally = new WriteTally();
     private final @Nullable OutdatedPeer outdatedPeer;
-
-    private boolean hasHeardOfRevocations;
 
     /** Whether this end wants the streams. */
     private boolean wanted;
@@ -142,11 +148,20 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         outdatedPeer = OutdatedPeer.of(link, heard.announcement().newest(), heldByPeer(), env);
         told = new OwnAnnouncements(env, link, sent, heard, outbound, owner::isRestoring);
         gaps = new GapExchange(env, link, told);
+        tagCheck = new TagCheck(
+                env,
+                link,
+                confirmations,
+                () -> heard.announcement().newest(),
+                this::heldByPeer,
+                revocations::isSettled);
+        witness = new TagWitness(env, link);
         if (isOwnDepot() || (env.isDepot() && isDepot())) {
             confirmations.keepOnly(heldByPeer());
         } else if (env.isDepot()) {
             confirmations.keepOnly(link.name(), heldByPeer());
         }
+        confirmations.checkFirst(link, heldByPeer());
         notePeerHolds(heard.announcement());
         if (link.isNeighbour()) {
             told.warnOfSnapshot();
@@ -293,11 +308,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             }
             case GapNews news -> on(news);
             case FleetNews news -> owner.onFleetNews(this, news);
-            case Revoked revoked -> {
-                hasHeardOfRevocations = true;
-                env.runningClock().noteRevocations(revoked.digest() != 0);
-                revocations.on(revoked);
-            }
+            case Revoked revoked -> revocations.on(revoked);
+            case CompareWrites question -> witness.on(question);
+            case ProbeWrites probe -> witness.on(probe);
+            case WritesCompared answer -> tagCheck.on(answer);
             case Hello _, CommonHeads _, Refusal _, WaitWanted _, WaitQuoted _ ->
                 throw new MalformedException("a second handshake");
             case MembershipUpdate _, RunsRelease _, Arrived _, PrefixHeld _, Continuation _ ->
@@ -308,6 +322,13 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     @Override
     public void onWritable() {
         outbound.pump();
+    }
+
+    @Override
+    public void beforeWrites(long sizeBytes) {
+        if (env.isDepot()) {
+            told.nameWritesAhead(sizeBytes);
+        }
     }
 
     @Override
@@ -347,7 +368,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
             }
         }
         revocations.pump();
-        inbound.pump(isStreaming());
+        tagCheck.pump();
+        boolean isHeldBack = tagCheck.holdsBackStreams();
+        inbound.pump(isStreaming() && !isHeldBack && !confirmations.disputes().holdBackPeersWrites());
+        outbound.holdBack(isHeldBack);
         outbound.pump();
         if (outdatedPeer != null && outdatedPeer.isDue(env)) {
             // The map tells the peer that its writes are safe.
@@ -366,6 +390,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         if (gaps.tellAbsent(lags.absentDepots()) || told.isHeartbeatDue(status)) {
             if (env.isDepot() && !isDepot() && isStreaming()) {
                 told.nameLatePosition();
+            } else if (env.isDepot() && isStreaming()) {
+                told.sendMapIfStreamLags();
             }
             if (env.isDepot() && !isDepot()) {
                 time.tellTrain();
@@ -392,6 +418,8 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         long undelivered = outbound.missingWrites();
         inbound.onLinkDown();
         outbound.close();
+        tagCheck.close();
+        witness.close();
         return undelivered;
     }
 
@@ -445,6 +473,11 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
         return owner.settlesForSnapshotFrom(this, offeredMillis);
     }
 
+    @Override
+    public boolean isSnapshotOverdue() {
+        return owner.isSnapshotOverdueFrom(this);
+    }
+
     private void on(GapNews news) {
         switch (news) {
             case MapAtHeartbeat named -> heard.on(named);
@@ -487,13 +520,10 @@ public final class Session implements Link.Handler, Inbound.Listener, Surroundin
     }
 
     private void notePeerHolds(MapAnnouncement announcement) {
-        env.runningClock().notePeerHolds(announcement.newest(), link.isNeighbour());
-        if (hasHeardOfRevocations || !link.canTake(Revoked.class)) {
-            env.runningClock().noteRevocations(false);
-        }
         outbound.notePeerHolds(announcement.newest());
         CausalContext held = heldByPeer();
         confirmations.confirm(link, held);
+        outbound.holdBack(tagCheck.holdsBackStreams());
         reclaiming.noteHeld(held);
         if (isDepot()) {
             confirmations.noteHeldByDepot(held);

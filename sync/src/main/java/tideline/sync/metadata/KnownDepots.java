@@ -105,6 +105,10 @@ public final class KnownDepots {
         return List.copyOf(byName.keySet());
     }
 
+    public boolean isHearsay(String name) {
+        return byName.get(name) instanceof Sighting depot && !depot.isFellow();
+    }
+
     public boolean hasFellows() {
         return byName.values().stream().anyMatch(Sighting::isFellow);
     }

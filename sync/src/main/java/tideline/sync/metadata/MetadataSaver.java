@@ -74,10 +74,21 @@ public final class MetadataSaver {
         }
     }
 
+    /** For a clean stop. It runs {@code then} whether or not there was room. */
+    public void saveLast(Runnable then) {
+        ReplicaMetadata metadata = current.get();
+        env.runRetryable(
+                Lane.COMMIT,
+                "saving the metadata",
+                () -> metadata.save(env.storage().disk()),
+                _ -> then.run());
+    }
+
     private boolean isUrgent(ReplicaMetadata metadata, boolean atRest) {
         return saved == null
                 || !hasSaved(revision.getAsLong())
                 || saved.restoring() != metadata.restoring()
+                || (saved.lastContact() == null) != (metadata.lastContact() == null)
                 || !saved.membership().equals(metadata.membership())
                 || !saved.contacts().equals(metadata.contacts())
                 || !saved.depots().equals(metadata.depots())

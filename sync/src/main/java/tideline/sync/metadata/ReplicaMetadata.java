@@ -21,6 +21,7 @@ import tideline.sync.wire.Membership;
  * @param confirmer on a depot, a peer that has confirmed all of those, or else empty
  * @param depots see {@link KnownDepots}. They and what follows come last, where the first release does not look.
  * @param doubted this replica's own writes that were confirmed, and that a depot was then found to lack
+ * @param lastContact null unless the replica is cut off
  */
 public record ReplicaMetadata(
         boolean restoring,
@@ -31,7 +32,8 @@ public record ReplicaMetadata(
         List<KnownDepot> depots,
         ClockMap doubted,
         String confirmer,
-        SavedGaps gaps) {
+        SavedGaps gaps,
+        @Nullable LastContact lastContact) {
 
     public static final String FILE = "memo";
     private static final int VERSION = 4;
@@ -54,7 +56,8 @@ public record ReplicaMetadata(
                 depots,
                 doubted,
                 "",
-                restoring ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : SavedGaps.NONE);
+                restoring ? SavedGaps.NONE.doubting(Doubt.UNKNOWN) : SavedGaps.NONE,
+                null);
     }
 
     public record Contact(String address, String name) {}
@@ -101,7 +104,8 @@ public record ReplicaMetadata(
                 certified,
                 released.doubted,
                 in.string(),
-                SavedGaps.readFrom(in));
+                SavedGaps.readFrom(in),
+                in.remaining() > 0 && in.bool() ? LastContact.readFrom(in) : null);
     }
 
     /** For a log that starts again with other positions, and may lack what this one had. */
@@ -126,11 +130,24 @@ public record ReplicaMetadata(
         doubted.writeTo(out);
         depots.forEach(depot -> out.string(depot.certificate()));
         gaps.writeTo(out.string(confirmer));
+        out.bool(lastContact != null);
+        if (lastContact != null) {
+            lastContact.writeTo(out);
+        }
         disk.replace(FILE, ChecksummedFile.toBytes(out));
     }
 
     private ReplicaMetadata doubting(Doubt least) {
         return new ReplicaMetadata(
-                true, membership, contacts, confirmed, List.of(), depots, doubted, confirmer, gaps.doubting(least));
+                true,
+                membership,
+                contacts,
+                confirmed,
+                List.of(),
+                depots,
+                doubted,
+                confirmer,
+                gaps.doubting(least),
+                null);
     }
 }

@@ -53,8 +53,8 @@ public sealed interface ReplicaEvent {
     /** This train now gets the fleet's writes from a neighbour, or if that is null, no longer does. */
     record Following(@Nullable String neighbour, String reason) implements ReplicaEvent {}
 
-    /** See {@link RunningClock}. */
-    record ClockOvertaken() implements ReplicaEvent {}
+    /** See {@code TagDisputes}. */
+    record TagsDisputed() implements ReplicaEvent {}
 
     record StateChanged(ReplicaState state) implements ReplicaEvent {}
 
@@ -123,9 +123,9 @@ public sealed interface ReplicaEvent {
                 "moving from the queue at %s to %s, which has room sooner".formatted(peer, sooner);
             case Following(var neighbour, var reason) ->
                 "%s: %s".formatted(neighbour == null ? "following no neighbour" : "following " + neighbour, reason);
-            case ClockOvertaken() ->
-                "a peer holds ticks of this replica's clock that were never used here, so this machine was reverted or a key is stolen."
-                        + " It goes on under a new clock, and its unsent writes are written again";
+            case TagsDisputed() ->
+                "a peer holds other writes under this replica's tags, so this machine was reverted or a key is stolen."
+                        + " It goes on under a new clock, and those writes are written again";
             case StateChanged(var state) -> "state is " + state;
             case OldDisk(var peer) -> "this disk is old: " + peer + " holds writes of this replica's that it lacks";
             case Waiting(var awaited) -> "waiting: " + awaited.message();

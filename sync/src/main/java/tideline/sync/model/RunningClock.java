@@ -1,39 +1,34 @@
 package tideline.sync.model;
 
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import tideline.clock.CausalContext;
-import tideline.clock.ClockMap;
 
 /**
- * The clock under which this replica writes, and what its peers say of it. A peer that holds ticks of it which it has
- * yet to use has <em>overtaken</em> it: either this machine was reverted together with its memory, or a thief has forged
- * them. The two look alike, so neither is refused. The clock is given up instead. Thread-safe.
+ * The clock under which this replica writes. It is <em>spent</em>, and the next commit opens another, once its later
+ * ticks may name other writes somewhere: on a machine that was reverted together with its memory, or where a thief has
+ * forged them. Thread-safe.
  */
 public final class RunningClock {
+    /** The two clocks are read a moment apart, and time daemons step the wall clock by fractions of a second. */
+    private static final long JUMP_MILLIS = 2_000;
+
+    private static final int MOST_REMEMBERED = 64;
+
+    /** The latest clocks of this process, since its wall clock last jumped. */
+    private final SequencedSet<Long> ofThisRun = new LinkedHashSet<>();
+
     private long id;
     private long usedTick;
-    private long sentTick;
+    private boolean isSpent;
+    private long wallLeadMillis;
+    private long revocations;
 
-    /** The last that this process has put in any stream. */
-    private long handedOutTick;
-
-    /** A peer's map with ticks that were used here, but never handed out. */
-    private @Nullable ClockMap doubted;
-
-    private boolean isAnyRevoked;
-
-    /** Whether a peer has said if anybody is revoked, since those ticks were first doubted. */
-    private boolean hasHeardOfRevocations;
-
-    private boolean overtaken;
-
-    /** What the peer that last overtook a clock held. Null unless the unsent writes of that clock have yet to be copied. */
-    private @Nullable ClockMap claimed;
-
-    private boolean isCopyingUrgent;
-
-    public RunningClock(long id) {
-        this.id = id;
+    /** The last two are as in {@link #review}. */
+    public RunningClock(long id, long wallLeadMillis, long revocations) {
+        this.wallLeadMillis = wallLeadMillis;
+        this.revocations = revocations;
+        replace(id);
     }
 
     public synchronized long id() {
@@ -45,89 +40,44 @@ public final class RunningClock {
         usedTick = tick;
     }
 
-    /** Only a head of this very clock counts, which a forged successor does not have. */
-    public synchronized void notePeerHolds(ClockMap map, boolean isNeighbour) {
-        long tick = map.headTick(id);
-        overtaken |= tick > usedTick;
-        claimed = tick > usedTick ? map : claimed;
-        hasHeardOfRevocations &= doubted != null;
-        doubted = tick > handedOutTick ? map : tick > 0 ? null : doubted;
-        sentTick = overtaken || doubted != null || isNeighbour ? sentTick : Math.max(sentTick, tick);
-        reviewDoubt();
-    }
-
-    public synchronized void noteHandedOut(ClockMap writes) {
-        handedOutTick = Math.max(handedOutTick, writes.headTick(id));
+    /** No peer is refused for holding ticks that have yet to be used, since a reverted machine hears that from honest ones. */
+    public synchronized void notePeerHolds(CausalContext held) {
+        isSpent |= held.covers(id, usedTick + 1);
     }
 
     /**
-     * Ticks that were never handed out are forged, or came from a copy of this disk that was made while it ran. That is
-     * harmless, so they are taken for forged only in a fleet that has revoked somebody.
+     * A jump of the wall clock may be a reverted machine's only sign. And a thief that has been revoked knew this clock,
+     * but will never learn of the next.
+     *
+     * @param leadMillis how far the wall clock is ahead of the steady one
+     * @param revocationsNow the digest of the revoked certificates
      */
-    public synchronized void noteRevocations(boolean areAny) {
-        isAnyRevoked |= areAny;
-        hasHeardOfRevocations = true;
-        reviewDoubt();
-    }
-
-    /** Whether a peer may say that it holds this replica's writes, and hold only their tags. */
-    public synchronized boolean doubtsConfirmations() {
-        return claimed != null || (doubted != null && !hasHeardOfRevocations);
-    }
-
-    /** The replica is about to stop, so any copying can wait no longer. Returns whether there is any. */
-    public synchronized boolean hurry() {
-        isCopyingUrgent = claimed != null;
-        return isCopyingUrgent;
-    }
-
-    /** A snapshot may erase the unsent writes, so any copying must come first. Returns whether it is free to go in. */
-    public synchronized boolean allowsInstalling(ClockMap map, CausalContext writes) {
-        if (writes.covers(id, usedTick + 1)) {
-            overtaken = true;
-            claimed = map;
+    public synchronized void review(long leadMillis, long revocationsNow) {
+        if (Math.abs(leadMillis - wallLeadMillis) > JUMP_MILLIS) {
+            isSpent = true;
+            ofThisRun.clear();
         }
-        isCopyingUrgent = claimed != null;
-        return claimed == null;
+        isSpent |= revocationsNow != revocations && usedTick > 0;
+        wallLeadMillis = leadMillis;
+        revocations = revocationsNow;
     }
 
-    /**
-     * On a reverted machine the unsent writes may have been sent after all, and replaced. So they are copied only once
-     * this replica has what the peer held. Null if no copies are owed.
-     */
-    public synchronized @Nullable ClockMap awaitedBeforeCopying() {
-        return isCopyingUrgent ? ClockMap.EMPTY : claimed;
+    /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
+    public synchronized boolean isOfThisRun(long clock) {
+        return ofThisRun.contains(clock);
     }
 
-    public synchronized void noteCopied() {
-        if (!overtaken) {
-            claimed = null;
-            isCopyingUrgent = false;
-        }
-    }
-
-    public synchronized boolean isOvertaken() {
-        return overtaken;
-    }
-
-    /** The last that a peer said that it held, before anything put such words in doubt. */
-    public synchronized long sentTick() {
-        return sentTick;
+    public synchronized boolean isSpent() {
+        return isSpent;
     }
 
     public synchronized void replace(long newId) {
         id = newId;
         usedTick = 0;
-        sentTick = 0;
-        handedOutTick = 0;
-        doubted = null;
-        overtaken = false;
-    }
-
-    private void reviewDoubt() {
-        if (doubted != null && isAnyRevoked) {
-            overtaken = true;
-            claimed = doubted;
+        isSpent = false;
+        ofThisRun.add(newId);
+        if (ofThisRun.size() > MOST_REMEMBERED) {
+            ofThisRun.removeFirst();
         }
     }
 }

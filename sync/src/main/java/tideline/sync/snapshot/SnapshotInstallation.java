@@ -230,7 +230,7 @@ public final class SnapshotInstallation {
         if (!staged.isComplete()) {
             return false;
         }
-        return env.runningClock().allowsInstalling(staged.map(), env.causalContext(staged.map()))
+        return confirmations.allowInstalling(staged.map())
                 && (!staged.isCompacted() || confirmations.isSafe(uploadFirst));
     }
 

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.store.api.SnapshotChunk;
+import tideline.sync.commit.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;
@@ -44,6 +45,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     private final ResumeHints hints;
     private final TransferNeed need;
     private final SnapshotPool pool;
+    private final Confirmations confirmations;
     private final EtaEstimator eta;
     private Phase phase = new Waiting();
     private long leasedFrom;
@@ -51,12 +53,19 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
     private int confirmedChunks;
 
     public SnapshotSender(
-            Environment env, Outlet outlet, TransferNeed need, Request request, ResumeHints hints, SnapshotPool pool) {
+            Environment env,
+            Outlet outlet,
+            TransferNeed need,
+            Request request,
+            ResumeHints hints,
+            SnapshotPool pool,
+            Confirmations confirmations) {
         super(env, outlet);
         this.hints = hints;
         this.request = request;
         this.need = need;
         this.pool = pool;
+        this.confirmations = confirmations;
         eta = new EtaEstimator(env.nowMillis(), 0);
         // Until it has a snapshot, any that the log still reaches may turn out to be the one.
         leasedFrom = env.log().extent().start();
@@ -96,7 +105,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
             return;
         }
         phase = new Serving(chosen, Step.READY);
-        env.runningClock().noteHandedOut(chosen.scope().map());
+        confirmations.handedOut().add(confirmations.ownPartOf(chosen.scope().map()));
         chosen.retain(peer.canTake(KeyReached.class));
         leasedFrom = firstNeededAfter(chosen);
         noteProgress();

@@ -2,6 +2,7 @@ package tideline.sync.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
@@ -28,12 +29,15 @@ public final class Handover {
 
     private final Environment env;
     private final Supplier<Elsewhere> elsewhere;
+    private final BooleanSupplier isInDoubt;
 
     /** Oldest first. */
     private final List<Moment> moments = new ArrayList<>();
 
-    public Handover(Environment env, Supplier<Elsewhere> elsewhere) {
+    /** @param isInDoubt whether a peer may hold only the tags of some writes that it seems to hold */
+    public Handover(Environment env, Supplier<Elsewhere> elsewhere, BooleanSupplier isInDoubt) {
         this.env = env;
+        this.isInDoubt = isInDoubt;
         this.elsewhere = elsewhere;
     }
 
@@ -44,7 +48,7 @@ public final class Handover {
 
     /** All that it held this long ago is on a peer's disk. Null if that is not known of any moment at which it was asked. */
     public @Nullable Long handedOverAgoMillis() {
-        if (env.runningClock().doubtsConfirmations()) {
+        if (isInDoubt.getAsBoolean()) {
             moments.clear();
             return null;
         }

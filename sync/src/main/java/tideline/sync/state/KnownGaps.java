@@ -101,13 +101,14 @@ public final class KnownGaps {
     }
 
     /**
-     * What a peer says as its link comes up replaces all that it said before.
+     * What a peer says as its link comes up replaces all that it said before, but for what it was itself waiting for, which
+     * only its heartbeats tell.
      *
      * @param own this replica's writes that the peer holds
      * @return whether this replica lacks any of those
      */
     public boolean onLinkUp(Holder peer, ClockMap own) {
-        letOff(peer.name());
+        letOff(peer.name(), entry -> !entry.is(Kind.RELAYED));
         // Those that are logged will be readable in a moment, and say nothing against the disk.
         boolean isOld = !env.causalContext(env.newest()).covers(own);
         if (isOld) {
@@ -125,12 +126,16 @@ public final class KnownGaps {
 
     /** The claims of this peer lapse. That the disk was old stays true. */
     public void letOff(String name) {
+        letOff(name, _ -> true);
+    }
+
+    private void letOff(String name, Predicate<Entry> lapses) {
         for (Entry entry : List.copyOf(entries)) {
             if (entry.isBy(name) && entry.is(Kind.OWN)) {
                 put(new Claim(Kind.OWN, entry.claim.holder(), ClockMap.EMPTY));
             }
         }
-        remove(entry -> entry.isBy(name) && !entry.is(Kind.OWN));
+        remove(entry -> entry.isBy(name) && !entry.is(Kind.OWN) && lapses.test(entry));
     }
 
     /** The claims whose writes are not all readable yet. */

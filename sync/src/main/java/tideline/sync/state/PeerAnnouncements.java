@@ -28,7 +28,11 @@ public final class PeerAnnouncements {
     /** A lag that is over sooner is no backlog, but only writes on their way. */
     private static final long LASTING_LAG_MILLIS = 2_000;
 
+    /** By then a new link has brought the map of what its depot is late for, of which a lag names only one write. */
+    private static final long FIRST_OVERDUE_MILLIS = 3_000;
+
     private final Environment env;
+    private final long upMillis;
     private final Role role;
     private final TrackedMap logged;
     private final TrackedMap readable;
@@ -65,6 +69,7 @@ public final class PeerAnnouncements {
         this.readable = readable;
         this.applier = applier;
         this.env = env;
+        upMillis = env.nowMillis();
         this.role = role;
         this.announcement = first;
         peersLag = new SharedLag(readable);
@@ -202,7 +207,10 @@ public final class PeerAnnouncements {
                 && !peersLag.isPeerBehindLinkedDepot();
     }
 
-    /** What is known of a lasting lag that this replica shares, which may be nothing. Null if no heartbeat has come since the last call. */
+    /**
+     * What is known of a lasting lag that this replica shares, which is empty once it shares none. Null if no heartbeat has
+     * said either since the last call, and what an earlier link told must stand.
+     */
     @Nullable
     ClockMap takeRelayed() {
         if (!hasFreshLags) {
@@ -210,7 +218,11 @@ public final class PeerAnnouncements {
         }
         hasFreshLags = false;
         sharedSinceMillis = sharesLag() ? Math.min(sharedSinceMillis, heartbeatMillis) : CatchUpDeadlines.NEVER;
-        return sharedSinceMillis <= heartbeatMillis - LASTING_LAG_MILLIS ? peersLag.named() : ClockMap.EMPTY;
+        if (!sharesLag()) {
+            boolean awaitsMap = peersLag.isAnyTold() && heartbeatMillis - upMillis < FIRST_OVERDUE_MILLIS;
+            return awaitsMap ? null : ClockMap.EMPTY;
+        }
+        return sharedSinceMillis <= heartbeatMillis - LASTING_LAG_MILLIS ? peersLag.named() : null;
     }
 
     /** See {@link DueBacklog#take}. */

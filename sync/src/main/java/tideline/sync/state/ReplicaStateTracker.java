@@ -156,6 +156,16 @@ public final class ReplicaStateTracker {
                 .toList();
     }
 
+    /** A write that this depot was waiting for when it was last heard, and that is still missing here. */
+    public @Nullable Tag relayedBy(String depot) {
+        return gaps.open().stream()
+                .filter(claim ->
+                        claim.kind() == Kind.RELAYED && claim.holder().name().equals(depot))
+                .map(gaps::witnessOf)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Ends the waits for those who will not come back, and says what is still waited for. */
     public void tick(Surroundings around) {
         sleep.tick();

@@ -103,13 +103,15 @@ final class Restoration {
         if (gaps.mayFound()) {
             return true;
         }
+        // A depot of the oldest version hides those behind it. Its own release would not wait for them either.
+        boolean isBlind = around.isReachUnknown();
         int inReach = around.depotsInReach().size();
-        return depotsOutOfReach(around).isEmpty()
+        return depotsOutOfReach(around).stream().allMatch(name -> isBlind && depots.isHearsay(name))
                 && (!gaps.mayBeOld()
                         || around.linked().stream()
                                 .anyMatch(peer -> !peer.isDepot()
                                         && peer.heard().hasGivenWord()
-                                        && !peer.mayKnowMoreDepotsThan(inReach)));
+                                        && (isBlind || !peer.mayKnowMoreDepotsThan(inReach))));
     }
 
     private boolean isLevel(LinkedPeer peer) {

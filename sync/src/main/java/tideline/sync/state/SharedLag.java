@@ -76,6 +76,10 @@ final class SharedLag {
         }
     }
 
+    boolean isAnyTold() {
+        return !lags.isEmpty();
+    }
+
     boolean isPeerBehindLinkedDepot() {
         return !lags.isEmpty() && absent.isEmpty();
     }

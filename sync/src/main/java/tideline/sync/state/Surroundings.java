@@ -43,5 +43,8 @@ public interface Surroundings {
     /** This depot, and those that it is linked to directly or through others. */
     List<String> depotsInReach();
 
+    /** Whether one of those is linked to a depot that passes on no reports, behind which any other may be. */
+    boolean isReachUnknown();
+
     boolean isRetired(String name);
 }

@@ -125,6 +125,13 @@ final class HeartbeatSender {
                 owed.add(new Owed(session, lag, List.of()));
             } else if (heard.relayedLag() instanceof UpstreamLag lag) {
                 owed.add(new Owed(session, lag, heard.absentDepots()));
+            } else if (session.isDepot()
+                    && stateTracker.relayedBy(session.link().name()) instanceof Tag witness) {
+                // A new link has yet to say whether that is over.
+                owed.add(new Owed(
+                        session,
+                        new UpstreamLag(witness, 1),
+                        List.of(session.link().name())));
             }
         }
         stateTracker

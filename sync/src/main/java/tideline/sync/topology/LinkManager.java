@@ -164,6 +164,7 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
             env.fleetTime().countVotes();
         }
         stuck.tick(table.sessions(), local.isDiskFull(), local.isInstalling());
+        snapshotAcceptance.tick(table.sessions(), isRestoring());
         prefixes.trim(env.nowMillis());
         if (fleetTracker != null) {
             fleetTracker.tick(table.sessions(), stateTracker.state(), local.unsentWrites());
@@ -247,6 +248,13 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     public boolean canHandOver() {
         return around.keepers(knownDepots).stream()
                 .anyMatch(session -> session.link().isAnswering());
+    }
+
+    /** Whether any peer but a neighbour is being heard. */
+    public boolean isInContact() {
+        return table.sessions().stream()
+                .anyMatch(session ->
+                        !session.link().isNeighbour() && session.link().isAnswering());
     }
 
     public boolean isHeldByPeer(ClockMap writes) {
@@ -441,6 +449,11 @@ public final class LinkManager implements Link.Owner, Session.Owner, SnapshotIns
     @Override
     public boolean settlesForSnapshotFrom(Session offering, long offeredMillis) {
         return snapshotAcceptance.accepts(offering, offeredMillis, table.sessions(), isRestoring());
+    }
+
+    @Override
+    public boolean isSnapshotOverdueFrom(Session offering) {
+        return snapshotAcceptance.isOverdue(offering, table.sessions(), isRestoring());
     }
 
     private Link dial(String address, boolean isNeighbour) {

@@ -58,6 +58,11 @@ record LinkedSurroundings(
     }
 
     @Override
+    public boolean isReachUnknown() {
+        return fleetTracker != null && fleetTracker.reachesUnreportingDepot();
+    }
+
+    @Override
     public boolean isRetired(String name) {
         return fleetTracker != null && fleetTracker.isRetired(name) && !isLinked(name);
     }

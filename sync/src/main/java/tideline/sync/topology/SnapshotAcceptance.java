@@ -1,12 +1,16 @@
 package tideline.sync.topology;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import tideline.clock.CausalContext;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.KnownDepots;
+import tideline.sync.wire.Message.Heartbeat;
 
 /**
  * Decides whether a depot takes a snapshot that a peer offers. An install raises its cutoff, which forces a snapshot on
@@ -19,8 +23,11 @@ final class SnapshotAcceptance {
     /** The longest that trains, whose links may be very slow, keep a depot from taking a fellow's snapshot. */
     private static final long TRAINS_FIRST_MILLIS = 30_000;
 
-    /** The longest that an absent fellow keeps a depot from taking what may be a train's only copies, with a retry to spare. */
-    private static final long ABSENT_FELLOW_MILLIS = 25_000;
+    /** The longest that a fellow keeps a depot from taking what may be a train's only copies, with a retry to spare. */
+    private static final long ONLY_COPIES_MILLIS = 25_000;
+
+    /** Before that, the train is asked to look for a depot that can take them as a delta. */
+    private static final long INVITE_MILLIS = 10_000;
 
     private static final long CHILD_LEAVES_MILLIS = 10_000;
     private static final long REMEMBERED_MILLIS = 3_600_000;
@@ -34,8 +41,10 @@ final class SnapshotAcceptance {
     private long firstUpMillis;
     private long installedMillis = Long.MIN_VALUE;
 
-    /** When each train was first turned down for an absent fellow's sake. Its link may never last as long as that wait. */
+    /** When each train was first turned down for a fellow's sake. Its link may never last as long as that wait. */
     private final Map<String, Long> firstOfferedMillis = new HashMap<>();
+
+    private final Set<Session> invited = new HashSet<>();
 
     SnapshotAcceptance(
             Environment env, Dialler dialler, Dialler neighbourDialler, FleetMembership fleet, KnownDepots depots) {
@@ -69,7 +78,7 @@ final class SnapshotAcceptance {
                 .toList();
         if (!offering.isDepot() && !restoring) {
             boolean mayBeOnItsWay = !fellows.isEmpty() && nowMillis - offeredMillis < TRAIN_LEAD_MILLIS;
-            if (mayBeOnItsWay || (awaitsAFellow() && !hasWaitedEnough(offering, offeredMillis))) {
+            if (mayBeOnItsWay || (awaitsAFellow() && turnedDownMillis(offering, offeredMillis) < ONLY_COPIES_MILLIS)) {
                 return false;
             }
         }
@@ -78,13 +87,57 @@ final class SnapshotAcceptance {
                 && sessions.stream().anyMatch(other -> goesFirst(other, sessions, restoring))) {
             return false;
         }
+        if (isOverdue(offering, sessions, restoring)) {
+            return true;
+        }
         boolean awaitsOnlyDeltas = offering.isDepot() || hasOutlivedInstall(offeredMillis);
         boolean othersMayYetAnswer = !dialler.hasHeardFromAll() && nowMillis - firstUpMillis < DepotTree.GRAFT_MILLIS;
         return !othersMayYetAnswer
                 && fellows.stream()
                         .filter(other -> !awaitsOnlyDeltas
                                 || !other.heard().announcement().needsSnapshot())
-                        .noneMatch(other -> other.heard().deadlines().overdueWrite(nowMillis) != null);
+                        .noneMatch(this::owesBacklog);
+    }
+
+    /** Whether this is a train that may have only copies, and has waited for as long as it should for a fellow's backlog. */
+    boolean isOverdue(Session offering, List<Session> sessions, boolean restoring) {
+        return !restoring && waitedMillis(offering, sessions) >= ONLY_COPIES_MILLIS;
+    }
+
+    void tick(List<Session> sessions, boolean restoring) {
+        for (Session session : sessions) {
+            if (session.inbound().isTakingDelta()) {
+                firstOfferedMillis.remove(session.link().name());
+            }
+            boolean isWaiting =
+                    !restoring && !session.inbound().holdsPermit() && waitedMillis(session, sessions) >= INVITE_MILLIS;
+            if (isWaiting ? invited.add(session) : invited.remove(session)) {
+                session.outbound().tellIfStuck(isWaiting);
+            }
+        }
+        invited.retainAll(sessions);
+    }
+
+    /** For how long a fellow's backlog has kept out what only this train may have. */
+    private long waitedMillis(Session train, List<Session> sessions) {
+        if (!env.isDepot() || train.isDepot() || !(train.inbound().snapshotOfferedMillis() instanceof Long offered)) {
+            return 0;
+        }
+        List<Session> fellows = sessions.stream().filter(Session::isDepot).toList();
+        if (fellows.stream().noneMatch(fellow -> fellow.inbound().isTakingDelta() && owesBacklog(fellow))) {
+            return 0;
+        }
+        // Clocks that are unknown here may hide that a fellow has it all. A snapshot is then taken without need.
+        CausalContext elsewhere = env.causalContext(env.newest());
+        fellows.forEach(fellow -> elsewhere.add(fellow.heard().announcement().newest()));
+        boolean hasUnsent = train.heard().heartbeat() instanceof Heartbeat beat && beat.unsentWrites() > 0;
+        return hasUnsent || !elsewhere.covers(train.heard().announcement().newest())
+                ? turnedDownMillis(train, offered)
+                : 0;
+    }
+
+    private boolean owesBacklog(Session fellow) {
+        return fellow.heard().deadlines().overdueWrite(env.nowMillis()) != null;
     }
 
     /**
@@ -110,11 +163,11 @@ final class SnapshotAcceptance {
                 && env.nowMillis() - offeredMillis >= CHILD_LEAVES_MILLIS;
     }
 
-    private boolean hasWaitedEnough(Session train, long offeredMillis) {
+    private long turnedDownMillis(Session train, long offeredMillis) {
         long nowMillis = env.nowMillis();
         firstOfferedMillis.values().removeIf(millis -> nowMillis - millis > REMEMBERED_MILLIS);
         long sinceMillis = firstOfferedMillis.merge(train.link().name(), offeredMillis, Math::min);
-        return nowMillis - sinceMillis >= ABSENT_FELLOW_MILLIS;
+        return nowMillis - sinceMillis;
     }
 
     private boolean hasOutlivedInstall(long offeredMillis) {

@@ -26,6 +26,7 @@ import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.Cancel;
 import tideline.sync.wire.Message.Chunk;
 import tideline.sync.wire.Message.CommonHeads;
+import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.Comparison;
 import tideline.sync.wire.Message.Continuation;
 import tideline.sync.wire.Message.End;
@@ -44,6 +45,7 @@ import tideline.sync.wire.Message.Offer;
 import tideline.sync.wire.Message.PeerStatus;
 import tideline.sync.wire.Message.PlanChosen;
 import tideline.sync.wire.Message.PrefixHeld;
+import tideline.sync.wire.Message.ProbeWrites;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.ReclaimedMap;
 import tideline.sync.wire.Message.Refusal;
@@ -61,6 +63,7 @@ import tideline.sync.wire.Message.VerdictReply;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Message.Writes;
+import tideline.sync.wire.Message.WritesCompared;
 import tideline.sync.wire.ReportChanges.Edition;
 
 /**
@@ -221,6 +224,9 @@ public final class Codec {
             case ReportsHeld m -> out.oneByte('u').list(m.editions(), Edition::writeTo);
             case ReportWanted m -> m.held().writeTo(out.oneByte('w'));
             case SnapshotSent m -> out.oneByte('.').varLong(m.stream());
+            case CompareWrites m -> m.writeTo(out.oneByte('{'));
+            case ProbeWrites m -> out.oneByte('|').sized(m.block());
+            case WritesCompared m -> m.writeTo(out.oneByte('}'));
             case Comparison m -> ComparisonCodec.write(m, sent.last, out.oneByte('x'));
             case GapNews m -> GapCodec.write(m, sent.last, out.oneByte('G'));
             case End m -> out.oneByte('E').varLong(m.stream());
@@ -278,6 +284,9 @@ public final class Codec {
             case 'u' -> new ReportsHeld(readUpTo(ReportChanges.MOST_REPORTS, Edition::readFrom, in));
             case 'w' -> new ReportWanted(Edition.readFrom(in));
             case '.' -> new SnapshotSent(count(in));
+            case '{' -> CompareWrites.readFrom(in);
+            case '|' -> new ProbeWrites(in.sized());
+            case '}' -> WritesCompared.readFrom(in);
             case 'x' -> ComparisonCodec.read(in, () -> readMap(received.last, in));
             case 'G' -> GapCodec.read(received.last, in);
             case 'E' -> new End(count(in));

@@ -106,7 +106,10 @@ public sealed interface Message {
     /** About writes that one end or the other knows itself to lack. */
     sealed interface GapNews extends Message {}
 
-    /** What the position in the last heartbeat stood for. It goes to a train that is late, and may outlive the link there. */
+    /**
+     * What the position in the last heartbeat stood for, or a little more. It goes to a train that is late, and ahead of a
+     * burst of writes, and may outlive the link.
+     */
     @Since(4)
     record MapAtHeartbeat(ClockMap map) implements GapNews {}
 
@@ -134,6 +137,51 @@ public sealed interface Message {
     /** That peer is retired, or has come back and owes this depot nothing. */
     @Since(4)
     record LetOff(Awaiting.Run run) implements GapNews {}
+
+    /**
+     * Asks whether the receiver holds these same writes of the sender's, which follow that tick.
+     *
+     * @param hashes one for each write
+     */
+    @Since(5)
+    record CompareWrites(long clock, long afterTick, List<Long> hashes) implements Message {
+        public static final int MOST_HASHES = 2_048;
+
+        void writeTo(ByteWriter out) {
+            out.fixedLong(clock).varLong(afterTick).list(hashes, (hash, _) -> out.fixedLong(hash));
+        }
+
+        static CompareWrites readFrom(ByteReader in) {
+            return new CompareWrites(
+                    in.fixedLong(),
+                    in.upTo(ByteReader.MAX_TICK),
+                    WireFields.readUpTo(MOST_HASHES, ByteReader::fixedLong, in));
+        }
+    }
+
+    /** Likewise, for a receiver whose log no longer has them, and that must go by its records. The writes have no values. */
+    @Since(5)
+    record ProbeWrites(byte[] block) implements Message {}
+
+    /**
+     * So many of the first are the same, and so many then follow from the first that is not. Both are 0 if the sender
+     * cannot tell.
+     *
+     * @param copies blocks, with what stands of the sender's writes that differ
+     */
+    @Since(5)
+    record WritesCompared(int same, int different, List<byte[]> copies) implements Message {
+        void writeTo(ByteWriter out) {
+            out.varLong(same).varLong(different).list(copies, (block, _) -> out.sized(block));
+        }
+
+        static WritesCompared readFrom(ByteReader in) {
+            return new WritesCompared(
+                    (int) in.upTo(CompareWrites.MOST_HASHES),
+                    (int) in.upTo(CompareWrites.MOST_HASHES),
+                    WireFields.readUpTo(16, ByteReader::sized, in));
+        }
+    }
 
     /** Part of a check that two replicas show the same records. A link has one at a time in each direction. */
     sealed interface Comparison extends Message {}

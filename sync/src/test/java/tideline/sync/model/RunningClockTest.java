@@ -1,67 +1,57 @@
 package tideline.sync.model;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.clock.Tag;
 
-/** A writer has used 20 ticks, and handed out 10 of them. */
+/** A writer has used 20 ticks. */
 class RunningClockTest {
-    private final RunningClock clock = new RunningClock(7);
+    private final RunningClock clock = new RunningClock(7, 0, 0);
 
     @BeforeEach
     void write() {
         clock.useThrough(20);
-        clock.noteHandedOut(through(10));
-        clock.notePeerHolds(through(4), false);
     }
 
     @Test
-    void aConfirmationThatWasLostIsNoForgery() {
-        clock.noteRevocations(true);
-        clock.notePeerHolds(through(10), false);
-        assertFalse(clock.isOvertaken());
+    void itIsSpentOnlyByTicksThatItHasYetToUse() {
+        clock.notePeerHolds(through(20));
+        assertFalse(clock.isSpent());
+
+        clock.notePeerHolds(through(21));
+
+        assertTrue(clock.isSpent());
     }
 
     @Test
-    void ticksThatWereNeverHandedOutAreForgedOnceSomebodyHasBeenRevoked() {
-        clock.notePeerHolds(through(15), false);
-        assertFalse(clock.isOvertaken());
+    void eachRevocationSpendsOneClock() {
+        clock.review(0, 5);
+        assertTrue(clock.isSpent());
 
-        clock.noteRevocations(true);
-
-        assertTrue(clock.isOvertaken());
-        assertEquals(4, clock.sentTick());
-    }
-
-    @Test
-    void whatACopyOfTheDiskDeliveredIsNotHeldAgainstALaterRevocation() {
-        clock.notePeerHolds(through(15), false);
-        clock.noteHandedOut(through(20));
-        clock.notePeerHolds(through(20), false);
-
-        clock.noteRevocations(true);
-
-        assertFalse(clock.isOvertaken());
-    }
-
-    private static ClockMap through(long tick) {
-        return ClockMap.of(List.of(new Tag(7, tick)));
-    }
-
-    @Test
-    void noConfirmationCountsUntilTheCopiesAreMade() {
-        clock.notePeerHolds(through(40), false);
         clock.replace(8);
-        assertTrue(clock.doubtsConfirmations());
+        clock.useThrough(1);
+        clock.review(0, 5);
 
-        clock.noteCopied();
+        assertFalse(clock.isSpent());
+        assertTrue(clock.isOfThisRun(7));
+    }
 
-        assertFalse(clock.doubtsConfirmations());
+    @Test
+    void afterAJumpOfTheWallClockOthersMayKnowMoreOfItThanThisProcessDoes() {
+        clock.review(60_000, 0);
+
+        assertTrue(clock.isSpent());
+        assertFalse(clock.isOfThisRun(7));
+    }
+
+    private static CausalContext through(long tick) {
+        return new CausalContext(new Lineage(), ClockMap.of(List.of(new Tag(7, tick))));
     }
 }

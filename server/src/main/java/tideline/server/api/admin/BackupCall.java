@@ -32,6 +32,7 @@ public final class BackupCall {
         byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
         return Response.of(200, "application/octet-stream", out -> {
             try (SnapshotReader snapshot = storage.store().readSnapshot(ClockMap.EMPTY)) {
+                replica.noteBackedUp(snapshot.map());
                 BackupWriter.write(
                         new BackupHeader(name, System.currentTimeMillis(), metadata, snapshot.map()), snapshot, out);
             }

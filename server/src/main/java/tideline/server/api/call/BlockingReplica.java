@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.DiskBudget;
+import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.server.http.Request;
@@ -70,6 +71,10 @@ public final class BlockingReplica {
 
     public void noteDamage(StoreDamagedException damage) {
         replica.noteDamage(damage);
+    }
+
+    public void noteBackedUp(ClockMap writes) {
+        loop.execute(() -> replica.noteBackedUp(writes));
     }
 
     public boolean isStopping() {

@@ -19,6 +19,7 @@ import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
+import tideline.sync.wire.Message;
 
 /** A replica that has been told of a backlog is not current until it holds it, whatever becomes of the link. */
 class BacklogTest extends StateScript {
@@ -53,6 +54,27 @@ class BacklogTest extends StateScript {
         fleet.runFor(ofSeconds(10));
         stay(CATCHING_UP, ofSeconds(10), depots.get(2), train);
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void norWhenThatOneIsBackForAMoment() {
+        fleet.network().setUsualRoute(new NetworkRoute(20, 10_000, 64 * 1024));
+        List<Machine> depots = addChain(4);
+        Machine train = fleet.addTrain("train-1", "depot-3");
+        fleet.converge();
+        cutShort(depots.get(0), depots.get(1));
+        fleet.runFor(ofSeconds(5));
+        Runnable meet = fleet.network().separate(depots.get(1), depots.get(2));
+        fleet.runFor(ofSeconds(15));
+
+        meet.run();
+        fleet.network().eavesdrop((from, to, message) -> {
+            if (from == depots.get(1) && to == depots.get(2) && message instanceof Message.Heartbeat) {
+                fleet.timeline().after(500, () -> fleet.network().separate(from, to));
+            }
+        });
+
+        stay(CATCHING_UP, ofSeconds(40), depots.get(2), depots.get(3), train);
     }
 
     @RepeatedTest(SEEDS)
@@ -182,6 +204,33 @@ class BacklogTest extends StateScript {
         finish();
     }
 
+    /** Every heartbeat and map that would name the write is queued behind it. */
+    @RepeatedTest(SEEDS)
+    void aBacklogOfOneLargeWriteOutlivesItsLinkToo() {
+        List<Machine> depots = addChain(3);
+        Machine source = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-3");
+        Runnable arrive = fleet.network().separate(train, depots.getLast());
+        become(CURRENT, train, depots.get(1));
+        Stream.of(train, depots.get(1)).forEach(each -> fleet.network().setRoute(source, each, NetworkRoute.slow(2)));
+        byte[] noise = new byte[100_000];
+        fleet.random().nextBytes(noise);
+        save(
+                source,
+                Op.PUT,
+                Merge.KEEP,
+                "photo",
+                Field.of("jpeg", '"' + Base64.getEncoder().encodeToString(noise) + '"'));
+        fleet.runFor(ofSeconds(15));
+
+        fleet.network().isolate(source);
+        arrive.run();
+        fleet.runFor(ofSeconds(15));
+
+        stay(CATCHING_UP, ofSeconds(30), train, depots.get(1));
+        finish();
+    }
+
     /** The lag goes round the mesh until it has too many hops. */
     @RepeatedTest(SEEDS)
     void noTrainOfAMeshIsCurrentForAMomentOnceItsSourceHasGone() {
@@ -269,6 +318,23 @@ class BacklogTest extends StateScript {
 
         stay(CATCHING_UP, ofSeconds(30), train);
         finish();
+    }
+
+    /** Its stream has yet to pass the position that it announced, though all that comes before has come another way. */
+    @RepeatedTest(10)
+    void aDepotThatHoldsAllOfAFellowsWritesDoesNotWaitForThatFellowsStream() {
+        List<Machine> depots = addDepots(3);
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.converge();
+        fleet.runFor(ofSeconds(5));
+        Stream.of(Lane.LIVE, Lane.BULK).forEach(lane -> depots.getFirst().slowDown(lane, 200_000, 200_001));
+        keepWriting(depots.get(1));
+        fleet.runFor(Duration.ofMillis(10_000 + fleet.random().nextInt(1_000)));
+        keepWriting();
+
+        fleet.runFor(ofSeconds(20));
+
+        stay(CURRENT, ofSeconds(5), depots.get(1), train);
     }
 
     @RepeatedTest(SEEDS)

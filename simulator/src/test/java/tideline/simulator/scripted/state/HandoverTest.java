@@ -13,6 +13,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.store.api.StoreDamagedException;
 
 /** What {@code status --until-synced} goes by, before an operator wipes a disk. */
 class HandoverTest extends StateScript {
@@ -49,6 +50,21 @@ class HandoverTest extends StateScript {
         assertFalse(isSyncedWithin(ofSeconds(20), train));
         depots.get(1).freeDisk();
         assertTrue(isSyncedWithin(ofSeconds(20), train));
+    }
+
+    /** Each log has been cut, so some records may be readable in only one of the two stores. */
+    @RepeatedTest(SEEDS)
+    void aFellowWhoseStoreIsDamagedIsNoSafeKeeping() {
+        List<Machine> depots = addDepots(2);
+        fleet.converge();
+        save(depots.getFirst(), 20);
+        fleet.runFor(BEYOND_RETENTION);
+        assertTrue(isSyncedWithin(ofSeconds(5), depots.getFirst()));
+
+        depots.forEach(depot -> depot.replica().noteDamage(new StoreDamagedException("a bad block")));
+        fleet.runFor(ofSeconds(5));
+
+        assertFalse(isSyncedWithin(ofSeconds(20), depots.getFirst()));
     }
 
     @RepeatedTest(SEEDS)

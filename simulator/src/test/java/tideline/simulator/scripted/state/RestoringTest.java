@@ -10,6 +10,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 
 /** Whose word ends restoring, and whose does not. */
@@ -96,6 +97,24 @@ class RestoringTest extends StateScript {
         wipe(hub);
 
         stay(RESTORING, ofSeconds(30), hub);
+        finish();
+    }
+
+    /** That version passes on no reports, so a spoke can never learn that the other spokes are in reach. */
+    @RepeatedTest(SEEDS)
+    void spokesOnNewDisksTakeATrainsWordThoughTheirHubSpeaksTheOldestVersion() {
+        fleet.speak(ProtocolVersions.OLDEST);
+        Machine hub = fleet.addDepot("depot-1");
+        Machine train = fleet.addTrain("train-1", "depot-2");
+        fleet.speak(ProtocolVersions.NEWEST);
+        List<Machine> depots = List.of(hub, fleet.addDepot("depot-2", "depot-1"), fleet.addDepot("depot-3", "depot-1"));
+        fleet.converge();
+        save(train, 5);
+        fleet.converge();
+
+        depots.forEach(this::wipe);
+
+        become(CURRENT, depots.toArray(Machine[]::new));
         finish();
     }
 

@@ -2,16 +2,20 @@ package tideline.simulator.scripted.topology;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.OFFLINE;
 import static tideline.sync.model.ReplicaState.RESTORING;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
 
 /** A depot that no peer line names is known to the others only because it has dialled them. */
@@ -72,6 +76,47 @@ class AbsentFellowTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void evenWhileALinkedFellowSendsALongBacklog() {
+        Machine train = strandOnlyCopies(this::startSlowBacklog);
+        WriteSet onlyCopies = train.held();
+
+        fleet.runFor(ofSeconds(32));
+
+        assertTrue(fleet.at("depot-2").held().containsAll(onlyCopies), fleet::toString);
+        assertFalse(fleet.at("depot-2").held().containsAll(fleet.at("depot-3").held()));
+        finish();
+    }
+
+    /** A snapshot from it would cost every replica one. */
+    @RepeatedTest(SEEDS)
+    void aTrainThatIsAheadOfADepotWithALongBacklogTakesItsWritesToAnother() {
+        fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 2_000));
+        Machine behind = fleet.addDepot("depot-2", "depot-3");
+        Machine ahead = fleet.addDepot("depot-3", "depot-2");
+        fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
+        Machine train = fleet.addTrain("train-1", "depot-2", "depot-3");
+        fleet.converge();
+        Runnable arrive = fleet.network().separate(train, behind);
+        Runnable mend = fleet.network().separate(behind, ahead);
+        IntStream.range(0, 400).forEach(_ -> save(ahead, 10));
+        fleet.runFor(BEYOND_RETENTION);
+        Runnable exit = fleet.network().separate(train, ahead);
+        fleet.runFor(ofSeconds(12));
+        save(train, 5);
+        fleet.network().setRoute(behind, ahead, NetworkRoute.slow(1));
+        mend.run();
+        arrive.run();
+        fleet.runUntil(() -> "depot-2".equals(train.status().source()));
+        exit.run();
+
+        fleet.runFor(ofSeconds(30));
+
+        assertTrue(ahead.held().containsAll(train.held()), fleet::toString);
+        finish();
+        assertEquals(0, snapshotsInstalled());
+    }
+
+    @RepeatedTest(SEEDS)
     void aHubThatHasLostAllItsFellowsTellsItsTrainsThatItIsCutOff() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
@@ -102,6 +147,20 @@ class AbsentFellowTest extends Script {
 
     /** The train has had a snapshot at a depot that was cut off and is now lost, and has just reached depot-2. */
     private Machine strandOnlyCopies() {
+        return strandOnlyCopies(() -> {});
+    }
+
+    private void startSlowBacklog() {
+        Machine fellow = fleet.at("depot-3");
+        Runnable mend = fleet.network().separate(fleet.at("depot-2"), fellow);
+        fleet.runFor(ofSeconds(12));
+        IntStream.range(0, 400).forEach(_ -> save(fellow, 10));
+        fleet.network().setRoute(fleet.at("depot-2"), fellow, NetworkRoute.slow(1));
+        mend.run();
+        runUntilMidDelta(fleet.at("depot-2"));
+    }
+
+    private Machine strandOnlyCopies(Runnable beforeArriving) {
         Machine lost = fleet.addDepot("depot-1", "depot-2");
         Machine witness = fleet.addTrain("witness", "depot-1");
         fleet.limitLogs(new LogLimits(Duration.ofHours(6).toMillis(), 1 << 30, 2_000));
@@ -118,6 +177,7 @@ class AbsentFellowTest extends Script {
         runUntilCaughtUp(train);
         fleet.scrap(lost);
         fleet.scrap(witness);
+        beforeArriving.run();
         arrive.run();
         fleet.runUntil(() -> "depot-2".equals(train.status().source()));
         return train;

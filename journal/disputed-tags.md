@@ -1,0 +1,35 @@
+# One tag, two writes
+
+**The problem.** A map names tags, and no replica takes a second write with a tag that it holds. Two things break the rule that a tag names one write. A thief forges ticks that a train has yet to use
+([S1](bugs/S1-forged-snapshot-erases-unsent-writes.md)), or a machine that was reverted with its memory uses its ticks again ([L17](bugs/L17-reverted-machine-reuses-tags.md)). The train's real writes then count as sent, and are never taken.
+But a disk that was merely rolled back hears the very same map from honest peers, and there the writes are the same. Writing them again would bring back values that have since been deleted.
+
+**The mend is to look.** A peer's map confirms no write that the peer has not acknowledged until the two have compared those writes (`TagCheck`, and [the protocol](../docs/protocol.md#comparing-writes)).
+
+| the peer | and so |
+|---|---|
+| has the same writes in its log, or its records show that it had them | they are confirmed |
+| has other writes in its log | it sends what stands of those. The writer writes both sets again under new clocks, and each copy does away with its original, so replicas agree whichever set they were given. |
+| no longer has them in its log, and its records show that it never had the writer's | the writer writes its own again. It can get the other set only with a new store, so it then gives its store up as if that were damaged. |
+| cannot tell: it is of an older release, or has reclaimed tombstones beyond those ticks | see below |
+
+**When nobody can tell,** the writer goes by what it knows that it never handed out. It saves that in `memo` whenever it is cut off. It writes again if the peer's claim goes beyond that, and a disk that was rolled back or copied is not the likely cause:
+either somebody has been revoked since the writer was last in contact, or the claim has ticks beyond the last of a clock that is this process's, or whose process stopped cleanly. It first catches up, for at most 30 s and short of installing a snapshot, so as to copy only what still stands.
+
+A replica also leaves its clock when it hears of a revocation, so that nothing which the thief said of that clock can touch a later write.
+
+| option | why it lost |
+|---|---|
+| A new clock for each tunnel, which a thief cannot name | 2,340 trains in 50 tunnels a day make the lineage 50 times as large, or 3 GB a year, in every replica's memory. Nor does it help a machine that is reverted in the middle of a clock. |
+| A running hash for each clock, in the maps | It changes every map, checkpoint and snapshot, and earlier releases would drop it. It finds a difference, but not where it begins. |
+| Writing again whenever the peer cannot show its writes, and this process never handed them out | Tried. Within 300 random fleets it copied writes in an honest one that had clones of running disks. |
+| Writing again without asking, once anybody has been revoked | That was the first mend. A fleet has revocations for ever, and it could not outlast a restart. |
+
+**What is left.** Take a peer that holds the tags, has reclaimed beyond them, and has none of the records. It says just the same whether it never had those writes, or had them from a later state or a copy of this disk and has seen them deleted.
+No rule can be right in both cases, and the one above errs so:
+
+- It *loses* writes that a forged snapshot claims, if the writer crashed within 2.5 s of last hearing a depot, or had already handed them to a neighbour or a dying link. So it does if it links before anybody is revoked, and has crashed or made more writes than were claimed.
+- It *loses* writes of a reverted machine that made more of them before it linked than it lost, if that was longer ago than `--reclaim-after`, or its depot is of an older release.
+- It *brings back* replaced values, on an image that was taken while it was cut off with unsent writes, and is rolled back across a revocation and by more than `--reclaim-after`.
+
+Two peers that have each acknowledged a different write under one tag, say on two sides of a partition, are never compared. Only [the scrub](../docs/protocol.md#comparing-records) finds that they differ.

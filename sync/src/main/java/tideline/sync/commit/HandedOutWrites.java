@@ -1,0 +1,103 @@
+package tideline.sync.commit;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.sync.host.Environment;
+import tideline.sync.metadata.LastContact;
+
+/**
+ * Which of this replica's own writes may have left it. A peer that says that it holds any other has some explaining to
+ * do: see {@link TagDisputes}.
+ */
+public final class HandedOutWrites {
+    private final Environment env;
+
+    /** The writes of a run that ended while it was in contact, and so left no account of what it had sent. */
+    private final CausalContext unaccounted;
+
+    private final Set<Long> ended = new HashSet<>();
+
+    private ClockMap map;
+    private long revocationsAtContact;
+    private boolean isInContact;
+
+    /** @param saved null unless the last run ended while it was cut off */
+    HandedOutWrites(Environment env, ClockMap written, @Nullable LastContact saved) {
+        this.env = env;
+        unaccounted = env.causalContext(saved == null ? written : ClockMap.EMPTY);
+        map = saved == null ? written : written.meet(env.causalContext(saved.handedOut()));
+        revocationsAtContact = saved == null ? revocations() : saved.revocations();
+        ended.addAll(saved == null ? List.of() : saved.ended());
+    }
+
+    /** They must be this replica's own. */
+    public void add(ClockMap own) {
+        if (!own.notPlainlyIn(map).isEmpty()) {
+            map = map.join(own, env.lineage());
+        }
+    }
+
+    public boolean covers(ClockMap own) {
+        return own.notPlainlyIn(map).isEmpty() || env.causalContext(map).covers(own);
+    }
+
+    /**
+     * @param isHeard whether any peer but a neighbour is being heard, and nothing that peers say is in doubt
+     * @return whether that is news which should be saved
+     */
+    public boolean noteContact(boolean isHeard) {
+        boolean isNews = isHeard != isInContact && !map.isEmpty();
+        isInContact = isHeard;
+        revocationsAtContact = isHeard ? revocations() : revocationsAtContact;
+        return isNews;
+    }
+
+    /**
+     * Null while it is in contact, since what it hands out then changes faster than it could be saved. Null too while no
+     * peer knows any of its clocks.
+     */
+    public @Nullable LastContact toSave() {
+        return isInContact || map.isEmpty()
+                ? null
+                : new LastContact(
+                        map,
+                        revocationsAtContact,
+                        clocks().filter(ended::contains).toList());
+    }
+
+    /** The replica is stopping, and writes no more. */
+    public void noteStop() {
+        isInContact = false;
+        clocks().filter(this::hasSeenAllOf).forEach(ended::add);
+    }
+
+    /** Whether this disk has every write that was ever made under a clock, unless the machine was reverted with no sign. */
+    boolean hasSeenAllOf(long clock) {
+        env.reviewRunningClock();
+        return ended.contains(clock) || env.runningClock().isOfThisRun(clock);
+    }
+
+    /** Whether the holder has ticks of the clock that are known not to have come from this disk, as it now is. */
+    boolean isPassedBy(CausalContext held, long clock) {
+        return unaccounted.tickOf(clock) == 0
+                && held.tickOf(clock) > env.causalContext(map).tickOf(clock);
+    }
+
+    public boolean isAnyRevokedSinceContact() {
+        return revocations() != revocationsAtContact;
+    }
+
+    private Stream<Long> clocks() {
+        return map.heads().stream().map(Tag::clock);
+    }
+
+    private long revocations() {
+        return env.host().revocations().digest();
+    }
+}

@@ -1,0 +1,127 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.record.block.Block;
+import tideline.store.api.StoreDamagedException;
+import tideline.sync.host.Environment;
+import tideline.sync.model.ReplicaEvent;
+
+/**
+ * The clocks of this replica's whose tags name other writes at some peer: forged ones, or those that this machine made
+ * before it was reverted. No replica takes two writes with one tag, so both sets are {@link DisputedWrites written again}.
+ */
+public final class TagDisputes {
+    /** Until the copies are made, the writes are on this disk alone. */
+    private static final long COPY_WITHIN_MILLIS = 30_000;
+
+    /**
+     * @param agreedTick the last that names the same write everywhere
+     * @param theirs copies of what stands of the peer's writes, under tags that mean nothing
+     * @param awaited what should be readable here before anything is copied
+     */
+    record Dispute(long clock, long agreedTick, List<Block> theirs, ClockMap awaited, long dueMillis) {}
+
+    private final Environment env;
+    private final HandedOutWrites handedOut;
+    private final List<Dispute> open = new ArrayList<>();
+    private boolean isUrgent;
+    private boolean lacksTheirs;
+
+    TagDisputes(Environment env, HandedOutWrites handedOut) {
+        this.env = env;
+        this.handedOut = handedOut;
+    }
+
+    /** A peer has shown that it holds other writes. It never saw these, so nothing that it has can have replaced them. */
+    public void onDifferent(long clock, long agreedTick, List<Block> theirs) {
+        add(new Dispute(clock, agreedTick, theirs, ClockMap.EMPTY, env.nowMillis()));
+    }
+
+    /**
+     * For a peer that holds these ticks and cannot show its writes. If they are the same after all, a copy may bring back a
+     * value that has since been replaced. So they are disputed only if they never left this disk, and a disk that was
+     * rolled back does not explain it, or somebody has been revoked meanwhile.
+     *
+     * @return whether they are disputed
+     */
+    public boolean onUnseen(TickSpan span, ClockMap peersMap, CausalContext held) {
+        long clock = span.clock();
+        boolean isDisputed = handedOut.isPassedBy(held, clock) && !mayBeOldDisk(clock, held);
+        if (isDisputed) {
+            add(new Dispute(clock, span.afterTick(), List.of(), peersMap, env.nowMillis() + COPY_WITHIN_MILLIS));
+        }
+        return isDisputed;
+    }
+
+    /** Some of a peer's writes under the disputed tags could not be copied, so no delta or trimmed snapshot will bring them. */
+    public void noteTheirsMissing() {
+        lacksTheirs = true;
+    }
+
+    /** For when a peer has all of this replica's writes. A store that lacks some of the peer's is then as good as damaged. */
+    public void reviewStore() {
+        if (lacksTheirs && open.isEmpty()) {
+            lacksTheirs = false;
+            env.storeHealth().note(new StoreDamagedException("it lacks writes whose tags this replica has used twice"));
+        }
+    }
+
+    /** Whether {@link #onUnseen} should wait until this replica has heard who is revoked. */
+    public boolean dependsOnRevocations(long clock, CausalContext held) {
+        return handedOut.isPassedBy(held, clock) && mayBeOldDisk(clock, held);
+    }
+
+    public boolean isEmpty() {
+        return open.isEmpty();
+    }
+
+    /** Whether a peer's writes must not be taken yet, since they could remove what has to be copied. */
+    public boolean holdBackPeersWrites() {
+        return open.stream().anyMatch(dispute -> dispute.awaited().isEmpty());
+    }
+
+    /** The replica is about to stop, or to install a snapshot, so any copying can wait no longer. Returns whether there is any. */
+    public boolean hurry() {
+        isUrgent = !open.isEmpty();
+        return isUrgent;
+    }
+
+    List<Dispute> all() {
+        return List.copyOf(open);
+    }
+
+    /** One whose writes should be copied now. */
+    @Nullable
+    Dispute due() {
+        return open.stream()
+                .filter(dispute -> isUrgent
+                        || env.nowMillis() >= dispute.dueMillis()
+                        || env.causalContext(env.store().applied()).covers(dispute.awaited()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    void close(Dispute dispute) {
+        open.remove(dispute);
+        isUrgent &= !open.isEmpty();
+    }
+
+    /** A later state of this disk, or a copy of it, may have delivered its writes, but none that were never made. */
+    private boolean mayBeOldDisk(long clock, CausalContext held) {
+        boolean isOvertaken = handedOut.hasSeenAllOf(clock)
+                && held.tickOf(clock) > env.logged().tickOf(clock);
+        return !isOvertaken && !handedOut.isAnyRevokedSinceContact();
+    }
+
+    private void add(Dispute dispute) {
+        if (open.stream().noneMatch(other -> other.clock() == dispute.clock())) {
+            open.add(dispute);
+            env.report(new ReplicaEvent.TagsDisputed());
+            env.changed();
+        }
+    }
+}

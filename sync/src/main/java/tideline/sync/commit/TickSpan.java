@@ -1,0 +1,91 @@
+package tideline.sync.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Tag;
+import tideline.log.LogExtent;
+import tideline.log.LogRead;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.DecodedBlock;
+import tideline.sync.host.Environment;
+
+/** The ticks of one clock that follow {@code afterTick}, up to and including {@code lastTick}. */
+public record TickSpan(long clock, long afterTick, long lastTick) {
+    /** The writes of a map that are not held, a clock at a time, and parents before children. */
+    public static List<TickSpan> between(CausalContext held, ClockMap map, Environment env) {
+        List<TickSpan> spans = new ArrayList<>();
+        CausalContext counted = held.copy();
+        for (List<Tag> left = new ArrayList<>(map.heads()); !left.isEmpty(); ) {
+            Tag last = left.getLast();
+            List<Tag> parents = counted.covers(last)
+                    ? List.of()
+                    : env.lineage().require(last.clock()).parents().stream()
+                            .filter(Predicate.not(counted::covers))
+                            .toList();
+            if (!parents.isEmpty()) {
+                left.addAll(parents);
+            } else if (!counted.covers(left.removeLast())) {
+                spans.add(new TickSpan(last.clock(), counted.tickOf(last.clock()), last.tick()));
+                counted.add(last);
+            }
+        }
+        return spans;
+    }
+
+    public boolean isEmpty() {
+        return afterTick >= lastTick;
+    }
+
+    public TickSpan after(long tick) {
+        return new TickSpan(clock, tick, lastTick);
+    }
+
+    /** The first few of these writes, with no hole, or none if the log cannot give the first. Blocks. */
+    public List<Write> readFirst(Environment env, int mostWrites, long mostBytes) {
+        LogExtent log = env.log().extent();
+        CausalContext unwanted = allBut(log.newest(), env);
+        List<Write> writes = new ArrayList<>();
+        long bytes = 0;
+        for (long position = env.log().find(unwanted);
+                position < log.end() && env.log().read(position, log.end(), unwanted, 1) instanceof LogRead.Found found;
+                position = found.next()) {
+            for (Block block : found.blocks()) {
+                if (block.ranges().indexOf(clock) < 0) {
+                    continue;
+                }
+                DecodedBlock rows = block.decoded();
+                for (int row = 0; row < rows.size(); row++) {
+                    long wantedTick = afterTick + writes.size() + 1;
+                    if (rows.clock(row) != clock || rows.tick(row) < wantedTick) {
+                        continue;
+                    }
+                    if (rows.tick(row) > wantedTick) {
+                        return writes;
+                    }
+                    writes.add(rows.write(row));
+                    bytes += writes.getLast().heapBytes();
+                    if (wantedTick >= lastTick || writes.size() >= mostWrites || bytes >= mostBytes) {
+                        return writes;
+                    }
+                }
+            }
+        }
+        return writes;
+    }
+
+    /** As much of the map as can be held without any of these writes. */
+    private CausalContext allBut(ClockMap map, Environment env) {
+        ClockMap writers = map.writtenBy(env.lineage().require(clock).writer(), env.lineage());
+        CausalContext others = env.causalContext(map.notPlainlyIn(writers));
+        if (afterTick > 0) {
+            others.add(new Tag(clock, afterTick));
+        } else {
+            env.lineage().require(clock).parents().forEach(others::add);
+        }
+        return others;
+    }
+}

@@ -1,0 +1,149 @@
+package tideline.sync.link;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
+import tideline.clock.Tag;
+import tideline.record.Field;
+import tideline.record.Write;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
+import tideline.store.api.View;
+import tideline.sync.commit.DisputedWrites;
+import tideline.sync.commit.TickSpan;
+import tideline.sync.host.Environment;
+import tideline.sync.host.Lane;
+import tideline.sync.wire.Message.CompareWrites;
+import tideline.sync.wire.Message.ProbeWrites;
+import tideline.sync.wire.Message.WritesCompared;
+import tideline.sync.wire.Peer;
+
+/** Answers a peer's {@link TagCheck}, one question at a time. */
+final class TagWitness {
+    private static final int MOST_BYTES = 2 << 20;
+
+    /** A frame of this kind holds no more. */
+    static final int MOST_PACKED_BYTES = 7 << 20;
+
+    private static final long RETRY_MILLIS = 100;
+    private static final WritesCompared CANNOT_TELL = new WritesCompared(0, 0, List.of());
+
+    private final Environment env;
+    private final Peer peer;
+    private boolean isBusy;
+    private boolean isClosed;
+
+    TagWitness(Environment env, Peer peer) {
+        this.env = env;
+        this.peer = peer;
+    }
+
+    /** For one question. Blocks. */
+    static List<Long> hashesOfFirst(TickSpan span, Environment env) {
+        MessageDigest sha = Checksums.sha256();
+        return span.readFirst(env, CompareWrites.MOST_HASHES, MOST_BYTES).stream()
+                .map(write -> hash(write, sha))
+                .toList();
+    }
+
+    void on(CompareWrites question) {
+        MalformedException.unless(!question.hashes().isEmpty(), "a comparison of nothing");
+        begin(() -> compare(question));
+    }
+
+    void on(ProbeWrites question) {
+        Block block = Block.parseFromPeer(question.block());
+        MalformedException.unless(
+                block.writeCount() <= CompareWrites.MOST_HASHES
+                        && block.ranges().size() == 1,
+                "too large a comparison");
+        begin(() -> probe(block));
+    }
+
+    void close() {
+        isClosed = true;
+    }
+
+    private void begin(Supplier<Optional<WritesCompared>> work) {
+        MalformedException.unless(!isBusy, "a comparison out of turn");
+        isBusy = true;
+        answer(work);
+    }
+
+    /** @param work gives nothing while the store has yet to show the writes */
+    private void answer(Supplier<Optional<WritesCompared>> work) {
+        env.offloadOptional(Lane.BULK, "comparing a peer's writes", work, outcome -> {
+            if (outcome.orElse(Optional.of(CANNOT_TELL)).orElse(null) instanceof WritesCompared answer) {
+                isBusy = false;
+                peer.send(answer);
+            } else if (!isClosed) {
+                env.loop().schedule(RETRY_MILLIS, () -> answer(work));
+            }
+        });
+    }
+
+    private Optional<WritesCompared> probe(Block block) {
+        Tag last = block.ranges().lastTags().getFirst();
+        if (!peer.name().equals(env.lineage().writerOf(last.clock()))
+                || !env.causalContext(env.newest()).covers(last)) {
+            return Optional.of(CANNOT_TELL);
+        }
+        try (View view = env.store().view()) {
+            CausalContext reclaimed = env.causalContext(env.store().reclaimed());
+            return env.causalContext(view.applied()).covers(last)
+                    ? Optional.of(RecordProbe.answer(block.writes(), view, reclaimed))
+                    : Optional.empty();
+        } catch (MalformedException _) {
+            return Optional.of(CANNOT_TELL);
+        }
+    }
+
+    private Optional<WritesCompared> compare(CompareWrites question) {
+        List<Long> hashes = question.hashes();
+        if (!peer.name().equals(env.lineage().writerOf(question.clock()))) {
+            return Optional.of(CANNOT_TELL);
+        }
+        List<Write> writes = new TickSpan(question.clock(), question.afterTick(), question.afterTick() + hashes.size())
+                .readFirst(env, hashes.size(), MOST_BYTES);
+        MessageDigest sha = Checksums.sha256();
+        int same = 0;
+        while (same < writes.size() && hash(writes.get(same), sha) == hashes.get(same)) {
+            same++;
+        }
+        List<Write> different = writes.subList(same, writes.size());
+        if (different.isEmpty()) {
+            return Optional.of(new WritesCompared(same, 0, List.of()));
+        }
+        try (View view = env.store().view()) {
+            if (!env.causalContext(view.applied()).covers(different.getLast().tag())) {
+                return Optional.empty();
+            }
+            // The peer gives them tags. These only must not be the first of a clock, which a block would have to
+            // define.
+            var after = new Tag(~question.clock(), 1);
+            List<Block> copies = Blocks.encode(
+                    DisputedWrites.copiesOf(different, question.afterTick() + same, after, view), env.lineage());
+            boolean fits = Blocks.sizeBytes(copies) <= MOST_PACKED_BYTES;
+            return Optional.of(new WritesCompared(
+                    same,
+                    different.size(),
+                    fits ? copies.stream().map(Block::bytes).toList() : List.of()));
+        }
+    }
+
+    private static long hash(Write write, MessageDigest sha) {
+        ByteWriter out = new ByteWriter().fixedLong(write.stamp());
+        out.string(write.op().name()).string(write.merge().name());
+        out.string(write.key().collection()).string(write.key().id());
+        for (Field field : write.fields()) {
+            out.string(field.name()).sized(field.json() == null ? new byte[0] : field.json());
+        }
+        return ByteBuffer.wrap(sha.digest(out.toBytes())).getLong();
+    }
+}

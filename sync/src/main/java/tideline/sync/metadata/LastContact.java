@@ -1,0 +1,24 @@
+package tideline.sync.metadata;
+
+import java.util.List;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.clock.ClockMap;
+
+/**
+ * What a replica that is cut off must still know after a restart.
+ *
+ * @param handedOut those of its own writes that may have left it
+ * @param revocations the digest of the certificates that were revoked when it was last in contact
+ * @param ended those of that map's clocks whose process stopped cleanly, so that no later tick of theirs was ever used
+ */
+public record LastContact(ClockMap handedOut, long revocations, List<Long> ended) {
+    static LastContact readFrom(ByteReader in) {
+        return new LastContact(ClockMap.readFrom(in), in.fixedLong(), in.list(ByteReader::fixedLong));
+    }
+
+    void writeTo(ByteWriter out) {
+        handedOut.writeTo(out);
+        out.fixedLong(revocations).list(ended, (clock, _) -> out.fixedLong(clock));
+    }
+}
