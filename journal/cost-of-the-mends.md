@@ -28,6 +28,7 @@ In every row the two ranges overlap. By the medians, a catch-up is 4% slower, an
 | A replica that has lost a write of its own stays `restoring` until an operator comes. Writes behind a gap of which nothing is known wait until a train has met all its depots, or any other replica every writer. | L2, W14 |
 | A stolen train can keep a peer `restoring` until it is revoked. | W8 |
 | Names that were retired at a depot which is later revoked must be retired again, unless its fellows list it as a peer. | S17 |
+| While a depot's disk is full and its memory for frames is too, trains on weak links are cut in mid-message, and dial again. | C37 |
 | A clean stop takes up to 15 s. `--until-synced` never passes on a lone depot with no train. | L1, L16 |
 | A train that brings skipped writes across a partition of over 25 s, or can reach only a depot that is behind its log for that long, costs every replica on that side a snapshot. | L12 |
 | After a link that ended with writes unacknowledged, confirmations wait for one more round trip. | S1, L17 |

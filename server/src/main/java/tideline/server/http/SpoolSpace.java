@@ -48,8 +48,12 @@ public final class SpoolSpace implements DiskBudget.Holder {
         memoryLeft.addAndGet(bytes);
     }
 
+    public synchronized boolean hasDiskFor(long bytes) {
+        return disk.hasRoom(share, diskTakenBytes, bytes);
+    }
+
     synchronized boolean takeDisk(long bytes) {
-        boolean hasRoom = disk.hasRoom(share, diskTakenBytes, bytes);
+        boolean hasRoom = hasDiskFor(bytes);
         diskTakenBytes += hasRoom ? bytes : 0;
         return hasRoom;
     }

@@ -61,6 +61,7 @@ final class FrameWriter {
     private int unwrittenBytes;
     private boolean writing;
     private boolean failed;
+    private volatile boolean isFast;
 
     /** @param onSent hears each frame's weight once the socket has taken all of it */
     FrameWriter(Channel channel, LinkMemory memory, IntConsumer onSent) {
@@ -75,8 +76,9 @@ final class FrameWriter {
         int length = LinkFrames.lengthOf(parts);
         ByteBuf bytes = LinkFrames.encode(parts);
         boolean isSmall = length <= LinkFrames.SMALL_BYTES;
-        if (isSmall || memory.hold(parts)) {
-            var frame = new InMemory(bytes, isSmall ? () -> {} : () -> memory.release(parts));
+        var held = new LinkMemory.Held(parts, isFast, this::giveWay);
+        if (isSmall || memory.hold(held)) {
+            var frame = new InMemory(bytes, isSmall ? () -> {} : () -> release(held));
             onSocketsThread(() -> add(new Queued(frame, bytes.readableBytes(), weight)));
         } else {
             onSocketsThread(() -> {
@@ -84,6 +86,16 @@ final class FrameWriter {
                 memory.spooled(length);
             });
         }
+    }
+
+    private void release(LinkMemory.Held frame) {
+        isFast = frame.isPrompt();
+        memory.release(frame);
+    }
+
+    /** From any thread. */
+    private void giveWay() {
+        onSocketsThread(() -> fail(new IOException("the disk is full, and a frame for it gave way to another link's")));
     }
 
     private void onSocketsThread(Runnable task) {

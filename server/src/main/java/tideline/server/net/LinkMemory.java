@@ -8,7 +8,9 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import tideline.base.budget.DiskBudget;
 import tideline.base.budget.DiskShare;
 import tideline.base.budget.LinkShare;
@@ -19,6 +21,28 @@ import tideline.server.http.SpoolSpace;
  * or the disk, and never for a peer. Thread-safe.
  */
 public final class LinkMemory {
+    /** A frame that takes longer to leave is on a weak link. */
+    private static final long PROMPT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A large frame that is being sent from memory. */
+    static final class Held {
+        private final byte[][] parts;
+        private final boolean isLinkFast;
+        private final Runnable endLink;
+        private final long sinceNanos = System.nanoTime();
+
+        /** @param isLinkFast whether that link's last such frame left promptly */
+        Held(byte[][] parts, boolean isLinkFast, Runnable endLink) {
+            this.isLinkFast = isLinkFast;
+            this.parts = parts;
+            this.endLink = endLink;
+        }
+
+        boolean isPrompt() {
+            return System.nanoTime() - sinceNanos < PROMPT_NANOS;
+        }
+    }
+
     private record Waiter(long bytes, Runnable then) {}
 
     private final SpoolSpace spools;
@@ -28,9 +52,13 @@ public final class LinkMemory {
     /** How many frames have each part. A batch of the live broadcast goes to every train, and counts once. */
     private final IdentityHashMap<byte[], Integer> leaving = new IdentityHashMap<>();
 
+    /** Oldest first, and without those that have been told to give way. */
+    private final SequencedSet<Held> held = new LinkedHashSet<>();
+
     private final Queue<Waiter> awaitingLoop = new ArrayDeque<>();
     private final Set<Runnable> awaitingDisk = new LinkedHashSet<>();
     private long leavingBytes;
+    private long givingWayBytes;
     private long unspooledBytes;
     private long unseenBytes;
 
@@ -60,24 +88,30 @@ public final class LinkMemory {
     }
 
     /** Whether a frame that is to be sent may stay in memory. If not, it must be {@link #spooled}. */
-    synchronized boolean hold(byte[][] parts) {
+    synchronized boolean hold(Held frame) {
+        byte[][] parts = frame.parts;
         long moreBytes = Arrays.stream(parts)
                 .filter(part -> !leaving.containsKey(part))
                 .mapToLong(part -> part.length)
                 .sum();
         // A frame that brings only a header of its own would free nothing by going to the disk.
-        if (leavingBytes > 0 && moreBytes > LinkFrames.SMALL_BYTES && leavingBytes + moreBytes > mostLeavingBytes) {
+        if (leavingBytes > 0
+                && moreBytes > LinkFrames.SMALL_BYTES
+                && leavingBytes + moreBytes > mostLeavingBytes
+                && (spools.hasDiskFor(LinkFrames.lengthOf(parts)) || !makeWay(moreBytes))) {
             unspooledBytes += LinkFrames.lengthOf(parts);
             return false;
         }
+        held.add(frame);
         for (byte[] part : parts) {
             leavingBytes += leaving.merge(part, 1, Integer::sum) == 1 ? part.length : 0;
         }
         return true;
     }
 
-    synchronized void release(byte[][] parts) {
-        for (byte[] part : parts) {
+    synchronized void release(Held frame) {
+        givingWayBytes -= held.remove(frame) ? 0 : LinkFrames.lengthOf(frame.parts);
+        for (byte[] part : frame.parts) {
             leavingBytes -= leaving.computeIfPresent(part, (_, frames) -> frames == 1 ? null : frames - 1) == null
                     ? part.length
                     : 0;
@@ -127,5 +161,24 @@ public final class LinkMemory {
             }
         }
         due.forEach(waiter -> waiter.then().run());
+    }
+
+    /**
+     * With a full disk some link must end, and goes on from where it was cut once it has dialled again. It should be
+     * the slowest, or weak links would keep every other out. Their memory comes free a moment later.
+     */
+    private boolean makeWay(long bytes) {
+        long before = givingWayBytes;
+        if (before < mostLeavingBytes) {
+            for (var each = held.iterator(); each.hasNext() && givingWayBytes - before < bytes; ) {
+                Held oldest = each.next();
+                if (!oldest.isLinkFast || !oldest.isPrompt()) {
+                    each.remove();
+                    givingWayBytes += LinkFrames.lengthOf(oldest.parts);
+                    oldest.endLink.run();
+                }
+            }
+        }
+        return givingWayBytes > before;
     }
 }

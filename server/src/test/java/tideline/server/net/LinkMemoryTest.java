@@ -75,6 +75,21 @@ class LinkMemoryTest {
     }
 
     @Test
+    void withNoRoomOnTheDiskAFrameThatIsStuckGivesWayToANewOne() throws Exception {
+        link(0);
+        Connection stuck = accepted.take();
+        Connection healthy = accepted.take();
+        loop.execute(() -> stuck.send(frame(0)));
+        assertEquals(1, peers.get(0).getInputStream().readNBytes(1).length);
+
+        loop.execute(() -> healthy.send(frame(1)));
+
+        byte[] framed = framed(frame(1));
+        assertArrayEquals(framed, peers.get(1).getInputStream().readNBytes(framed.length));
+        assertTrue(closed.take().contains("gave way"));
+    }
+
+    @Test
     void peersThatDoNotReadTakeNoCopyOfTheirFramesInDirectMemory() throws Exception {
         link(Long.MAX_VALUE);
         var allocator = (ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT;
